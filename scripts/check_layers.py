@@ -29,7 +29,7 @@ RUNTIME_OR_CLI = {
 PRIVATE_HEADERS = ("pages/parts.h",)
 # The layers inside a folder. Each uses only those before it, and "" is the folder's own files.
 INNER_LAYERS = {
-    "repo": "store archive backup restore upkeep".split(),
+    "repo": "store archive runs backup restore upkeep".split(),
     "node": [*"common config peers repository parts archiving duties watches roles".split(), "", "admin"],
 }
 

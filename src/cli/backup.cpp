@@ -12,6 +12,7 @@
 #include "node/config/units.h"
 #include "repo/archive/claim.h"
 #include "repo/restore/verify.h"
+#include "repo/store/names.h"
 #include "repo/upkeep/expire.h"
 #include "repo/upkeep/inspection.h"
 
@@ -30,6 +31,7 @@ struct BackupFlags {
   repo::BackupRequest request;
   std::uint64_t keep = 0;
   std::string grace;
+  std::string pin;
   bool dry_run = false;
   TargetFlags target;
   std::string sql_file;
@@ -121,6 +123,9 @@ Result<> list(const BackupFlags& flags) {
     for (const BackupInfo& backup : seen.overview.backups) {
       Json& json = all.emplace_back(json_of(backup));
       json["abandoned"] = backup.abandoned_by(seen.overview.history);
+      for (const repo::Pin& pin : seen.pins) {
+        if (backup.start >= pin.from) json["pins"].push_back(pin.name());
+      }
       if (const auto why = seen.why_broken(backup)) json.update({{"state", "failed"}, {"failure", *why}});
     }
     print_json(all);
@@ -129,6 +134,19 @@ Result<> list(const BackupFlags& flags) {
   } else {
     print_table(seen);
   }
+  if (flags.json) return {};
+  for (const repo::Pin& pin : seen.pins) fmt::print("Pin {}.\n", printable(pin.describe()));
+  return {};
+}
+
+Result<> unpin(const BackupFlags& flags) {
+  const Config config = TRY(flags.repo.load());
+  const auto repository = TRY(open_repository(config));
+  TRY(repository->connect({}));
+  const auto id = repo::numbers_in<1>(flags.pin);
+  if (!id || !TRY(repo::release_pin(*repository, id->front(), interruption())))
+    return fail(ErrorCode::kNotFound, "there is no pin {}; see `backup list`", printable(flags.pin));
+  fmt::print("Pin {} is released. The next expiry may take what it kept.\n", flags.pin);
   return {};
 }
 
@@ -323,6 +341,12 @@ void add_backup_commands(Command program) {
       .flag("--dry-run", flags.dry_run, "Say what would go, and remove nothing");
   flags.repo.add_options(expiring);
   expiring.json(flags.json).run([&flags] { return expire(flags); });
+
+  Command unpinning = backup.add("unpin", "Release the pin of a restore on demand that is gone for good",
+                                 {"tideline backup unpin 5f0c2a9e71b3d846 --repo /mnt/backups/ledger"});
+  unpinning.option("PIN", flags.pin, "From `backup list`. A node that still needs it may never become whole");
+  flags.repo.add_options(unpinning);
+  unpinning.run([&flags] { return unpin(flags); });
 
   backup
       .add("claim", "End a conflict: make the repository this shard's, and not its copy's",

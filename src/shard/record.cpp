@@ -97,6 +97,7 @@ ShardRecord ShardRecord::fresh(std::string name, std::vector<Member> members) {
   CHECK(!members.empty());
   ShardRecord record{.name = std::move(name), .id = random_hex(8), .members = std::move(members)};
   record.primary = record.members.front().name;
+  record.upgraded = true;
   return record;
 }
 

@@ -74,7 +74,7 @@ TEST(Codec, RefusesAnObjectFromElsewhere) {
 TEST(Codec, RefusesAnUnknownVersion) {
   const Codec codec("shard", {}, 1);
   Bytes stored = encoded(codec, "key", "x");
-  ++stored[8];
+  stored[8] = 3;
   EXPECT_TRUE(fails_with(decoded(codec, "key", with_checksum_mended(stored)), ErrorCode::kUnsupported));
 }
 

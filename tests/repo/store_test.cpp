@@ -54,6 +54,22 @@ TEST_P(AnyStore, KeepsObjectsOfEverySizeAndNeverOverwrites) {
   }
 }
 
+TEST_P(AnyStore, GivesARangeAsFarAsTheObjectReaches) {
+  const Bytes contents = random_bytes(20'000);
+  must(store->put("a/full", Blob(contents), {}));
+  must(store->put("a/empty", Blob(), {}));
+  Blob part;
+  for (const ByteRange range :
+       {ByteRange{0, 1}, {4095, 2}, {4096, 4096}, {5, 30'000}, {19'999, 9}, {20'000, 1}, {90'000, 1}}) {
+    must(store->get("a/full", part, {}, range));
+    EXPECT_TRUE(part.view() == contents.substr(std::min(range.offset, contents.size()), range.bytes))
+        << range.offset;
+    must(store->get("a/empty", part, {}, range));
+    EXPECT_EQ(part.size(), 0U);
+  }
+  EXPECT_TRUE(fails_with(store->get("a/absent", part, {}, ByteRange{0, 1}), ErrorCode::kNotFound));
+}
+
 TEST_P(AnyStore, PutsBesideAWitnessOnlyIfThatIsThere) {
   const Blob text("text");
   must(store->put("a/witness", text, {}));

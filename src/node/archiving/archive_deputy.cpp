@@ -2,6 +2,7 @@
 
 #include "node/archiving/link_order.h"
 #include "node/config/repo_settings.h"
+#include "repo/runs/run_maker.h"
 
 namespace tideline {
 namespace {
@@ -53,7 +54,9 @@ Result<ArchiveReport> ArchiveReport::decode(ByteView bytes) {
 ArchiveWork::ArchiveWork(Storage& storage, Links& links, RepositoryLink& link,
                          repo::Archiver::IfAbsent if_absent)
     : archiver_(repo::Archiver::start(link.repository(), storage.log(), archive_options(links.config),
-                                      if_absent, leftover_for_archive(storage.log(), *links.others))) {
+                                      if_absent, leftover_for_archive(storage.log(), *links.others),
+                                      repo::start_making_runs(link.repository(), storage.log().history(),
+                                                              archive_options(links.config)))) {
   drainer_ = start_task("archive-drain", [this, &saved = storage.log().saved()](const std::stop_token& stop) {
     while (wanted_.wait(drained_.get() + 1, kNever, stop)) {
       const Lsn wanted = wanted_.get();

@@ -7,7 +7,9 @@ namespace tideline {
 Result<> RepositoryLink::open(const std::string& shard_id, RecordCache& records, Peers& peers) {
   tally_keeper_ = std::make_unique<TallyKeeper>(config_, records, peers);
   if (url().empty()) return {};
-  auto opened = TRY(repo::Repository::open(repository_options(config_, shard_id), tally_keeper_->tally()));
+  repo::RepositoryOptions options = repository_options(config_, shard_id);
+  options.all_read_frames = [&records] { return records.known().value_or(ShardRecord()).upgraded; };
+  auto opened = TRY(repo::Repository::open(options, tally_keeper_->tally()));
   const MutexLock lock(reloading_);
   if (reloaded_) opened->reload(*reloaded_);
   repository_ = std::move(opened);

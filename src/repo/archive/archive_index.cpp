@@ -229,6 +229,16 @@ Result<std::optional<Chunk>> ArchiveIndex::covering(Lsn position) {
   return std::nullopt;
 }
 
+std::vector<Chunk> ArchiveIndex::listed_beside(const Chunk& chunk) const {
+  const auto stream = std::ranges::find_if(
+      streams_, [&](const Stream& one) { return chunk.key.starts_with(one.name.folder()); });
+  std::vector<Chunk> batch = listed_.at(chunk.key.substr(0, chunk.key.rfind('/')));
+  std::erase_if(batch,
+                [&](const Chunk& other) { return is_damaged(other) || other.start >= stream->usable_end; });
+  for (Chunk& other : batch) other.usable_end = std::min(other.end, stream->usable_end);
+  return batch;
+}
+
 Result<std::optional<Chunk>> ArchiveIndex::at_or_after(Lsn position, Lsn until) {
   std::optional<Chunk> best = TRY(covering(position));
   if (best) return best;

@@ -61,7 +61,9 @@ class ArchiveIndex {
 
   // A chunk that holds the byte at `position`.
   [[nodiscard]] Result<std::optional<Chunk>> covering(Lsn position);
-  // That, or else the first chunk past a hole. It may miss one that begins at `until` or later.
+  // For one that was just found: the sound chunks of its batch.
+  [[nodiscard]] std::vector<Chunk> listed_beside(const Chunk& chunk) const;
+  // A chunk that holds it, or else the first past a hole. It may miss one that begins at `until` or later.
   [[nodiscard]] Result<std::optional<Chunk>> at_or_after(Lsn position, Lsn until = Lsn::max());
   // The highest position that a chunk or an end marker confirms.
   [[nodiscard]] Result<Lsn> confirmed();

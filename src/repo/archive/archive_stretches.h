@@ -5,12 +5,6 @@
 
 namespace tideline::repo {
 
-// Each thread of a restore has one pair, for chunks and pieces alike.
-struct ObjectBuffers {
-  Blob contents;
-  Blob scratch;
-};
-
 // The log from `from` to the end of its chunk, or to `limit`. Both must be record boundaries.
 [[nodiscard]] Result<BulkReplay::Stretch> find_stretch(Repository& repository, ArchiveIndex& archive,
                                                        Lsn from, Lsn limit, const std::stop_token& stop);

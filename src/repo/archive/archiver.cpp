@@ -26,12 +26,14 @@ constexpr std::uint64_t kMostHiddenMarkers = 2000;  // See Repository::keeps_rem
 class StreamArchiver final : public Archiver {
  public:
   StreamArchiver(std::shared_ptr<Repository> repository, Log& log, const ArchiveOptions& options,
-                 IfAbsent if_absent, std::shared_ptr<Leftover> leftover)
+                 IfAbsent if_absent, std::shared_ptr<Leftover> leftover,
+                 std::shared_ptr<ArchiveFollower> follower)
       : repository_(std::move(repository)),
         log_(log),
         options_(options),
         history_(log.history()),
         leftover_(std::move(leftover)),
+        follower_(std::move(follower)),
         if_absent_(if_absent),
         thread_(start_task("archiver", [this](const std::stop_token& stop) { run(stop); })) {}
 
@@ -85,6 +87,7 @@ class StreamArchiver final : public Archiver {
     if (!persist(stop, [&] { return find_start(stop); })) return;
     if (!persist(stop, [&] { return begin_stream(stop); })) return;
     archived_.raise(next_);
+    if (follower_) follower_->on_archived(next_);
     const Task marker = start_task("archive-end", [&](const std::stop_token&) { mark_ends(stop); });
     std::list<Slot> slots;
     while (log_.saved().wait(next_ + 1, kNever, stop)) {
@@ -190,7 +193,10 @@ class StreamArchiver final : public Archiver {
       TRY(repository_->put(key, records, slot.scratch, stop));
       return fault_point("archive.after_chunk");
     });
-    if (stored) finish_upload(cut.start + records.size(), slot);
+    if (!stored) return;
+    if (follower_) follower_->on_stored(records, cut.start);
+    finish_upload(cut.start + records.size(), slot);
+    if (follower_) follower_->on_archived(archived_.get());
   }
 
   std::optional<Cut> cut_chunk(Blob& records, const std::stop_token& stop) {
@@ -278,6 +284,7 @@ class StreamArchiver final : public Archiver {
   const ArchiveOptions options_;
   const History history_;
   const std::shared_ptr<Leftover> leftover_;
+  const std::shared_ptr<ArchiveFollower> follower_;
   Watermark archived_;
   Watermark marked_;                               // By an end marker.
   std::atomic<std::uint64_t> hidden_markers_ = 0;  // Outdated in this stream, but kept by the bucket.
@@ -309,9 +316,10 @@ class StreamArchiver final : public Archiver {
 
 std::unique_ptr<Archiver> Archiver::start(std::shared_ptr<Repository> repository, Log& log,
                                           const ArchiveOptions& options, IfAbsent if_absent,
-                                          std::shared_ptr<Leftover> leftover) {
-  return std::make_unique<StreamArchiver>(std::move(repository), log, options, if_absent,
-                                          std::move(leftover));
+                                          std::shared_ptr<Leftover> leftover,
+                                          std::shared_ptr<ArchiveFollower> follower) {
+  return std::make_unique<StreamArchiver>(std::move(repository), log, options, if_absent, std::move(leftover),
+                                          std::move(follower));
 }
 
 }  // namespace tideline::repo

@@ -16,6 +16,16 @@ struct ArchiveStatus {
   std::optional<Error> failure;  // Why it is stuck, while it is.
 };
 
+// Hears what an archiver stores. Called by many threads.
+class ArchiveFollower {
+ public:
+  virtual ~ArchiveFollower() = default;
+  // Each chunk, in any order.
+  virtual void on_stored(ByteView records, Lsn start) = 0;
+  // See Archiver::archived(). All chunks of this archiver up to there have been told of.
+  virtual void on_archived(Lsn end) = 0;
+};
+
 // Copies a primary's saved log to the repository, from wherever earlier primaries left off. It
 // retries for ever and never skips. Thread-safe. Destruction is prompt and abandons uploads.
 class Archiver {
@@ -28,7 +38,8 @@ class Archiver {
   static std::unique_ptr<Archiver> start(std::shared_ptr<Repository> repository, Log& log,
                                          const ArchiveOptions& options,
                                          IfAbsent if_absent = IfAbsent::kCreate,
-                                         std::shared_ptr<Leftover> leftover = nullptr);
+                                         std::shared_ptr<Leftover> leftover = nullptr,
+                                         std::shared_ptr<ArchiveFollower> follower = nullptr);
   virtual ~Archiver() = default;
 
   // The repository durably holds the log up to here. Zero until the archive's end has been found.

@@ -6,6 +6,7 @@
 
 #include "redo/bulk_replay.h"
 #include "repo/backup/manifest.h"
+#include "repo/store/fetch_cache.h"
 
 namespace tideline::repo {
 
@@ -19,14 +20,25 @@ class BackupPages {
   // Oldest first.
   [[nodiscard]] Result<> add(const std::string& id);
   [[nodiscard]] std::uint64_t slice_pages() const { return slice_pages_; }
+  [[nodiscard]] std::uint64_t page_count() const { return page_count_; }
   // Valid while this object lives.
   [[nodiscard]] BulkReplay::Base base(Lsn position) const;
+
+  struct Choice {
+    std::function<bool(PageId)> skips_value;  // Asked for each that is known to be a large value.
+    std::function<char*(PageId)> place_of;
+  };
+  // For pages of one slice, by ranged reads. One that no backup has is blank. Thread-safe.
+  [[nodiscard]] Result<> read_some(std::vector<PageId> pages, const Choice& choice, FetchCache& cache,
+                                   const std::stop_token& stop) const;
 
  private:
   using Take = std::function<void(const PageBuffer&)>;
   struct Link {
     BackupFolder folder;
     std::vector<Piece> pieces;
+
+    [[nodiscard]] const Piece* piece_of(std::uint64_t slice) const;
   };
 
   [[nodiscard]] Result<> read(PageRange range, const Take& take) const;

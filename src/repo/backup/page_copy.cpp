@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/logging.h"
+#include "repo/backup/piece_order.h"
 #include "runtime/fault.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
@@ -128,6 +129,7 @@ class SliceCopier {
           return {};
         }));
     if (places_.empty()) return std::nullopt;
+    const Framing framing{.note = put_values_last(contents_.data(), places_, pace)};
     std::memcpy(contents_.data() + places_.size() * kPageBytes, places_.data(),
                 places_.size() * sizeof(Piece::PagePlace));
     contents_.resize(places_.size() * Piece::kBytesPerPage);
@@ -136,11 +138,12 @@ class SliceCopier {
     Piece piece{slice, mark, TRY(copy_.source.pages->begin(mark)).history.timeline_until(mark).id};
     TRY(fault_point("backup.before_piece"));
     const std::string key = BackupFolder(copy_.repository, share.id, stop_).key(piece);
-    auto stored = copy_.repository.put(key, contents_.view(), scratch_, stop_, pace, [this] {
+    const auto on_encoded = [this] {
       const bool busy = turn_.owns_lock();
       release();
       if (busy && copy_.source.leftover) copy_.source.leftover->wait_to_send(scratch_.size(), stop_);
-    });
+    };
+    auto stored = copy_.repository.put(key, contents_.view(), scratch_, stop_, pace, on_encoded, framing);
     // A deposed primary may still be running the same backup. Its piece is as good.
     if (!stored && stored.error().code != ErrorCode::kExists) return fail(stored.error());
     piece.stored_bytes = scratch_.size();

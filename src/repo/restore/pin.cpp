@@ -11,6 +11,8 @@ std::string key_of(const Pin& pin) {
   return fmt::format("{}/{}", kPinsFolder, numbered_name<2>({pin.from.offset(), pin.id}));
 }
 
+}  // namespace
+
 Result<std::vector<Pin>> named_pins(Repository& repository, const std::stop_token& stop) {
   std::vector<Pin> pins;
   for (const auto& object : TRY(repository.list(kPinsFolder, stop)).objects) {
@@ -20,7 +22,11 @@ Result<std::vector<Pin>> named_pins(Repository& repository, const std::stop_toke
   return pins;
 }
 
-}  // namespace
+std::string Pin::describe() const {
+  const std::string whose =
+      holder.empty() ? "" : fmt::format(" for {}, since {}", holder, format_time(placed_at));
+  return fmt::format("{} keeps all from {} on{}", name(), from, whose);
+}
 
 Result<> place_pin(Repository& repository, const PastMoment& moment, std::uint64_t id,
                    std::string_view holder, const std::stop_token& stop) {

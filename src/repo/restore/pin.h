@@ -15,6 +15,7 @@ struct Pin {
 
   // As an operator gives it.
   [[nodiscard]] std::string name() const { return fmt::format("{:016x}", id); }
+  [[nodiscard]] std::string describe() const;
 };
 
 // `id` is the caller's, from random_id(). It may be repeated. kConflict if a backup has just expired.
@@ -22,6 +23,8 @@ struct Pin {
                                  std::string_view holder, const std::stop_token& stop);
 // False if there was none.
 [[nodiscard]] Result<bool> release_pin(Repository& repository, std::uint64_t id, const std::stop_token& stop);
+// The first gives only what their names say.
+[[nodiscard]] Result<std::vector<Pin>> named_pins(Repository& repository, const std::stop_token& stop);
 [[nodiscard]] Result<std::vector<Pin>> list_pins(Repository& repository, const std::stop_token& stop);
 
 }  // namespace tideline::repo

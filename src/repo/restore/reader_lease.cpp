@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "repo/restore/pin.h"
 #include "repo/store/names.h"
 #include "repo/store/patience.h"
 
@@ -103,6 +104,9 @@ Result<std::optional<Lsn>> held_by_readers(Repository& repository, bool tidy, co
       TRY(repository.remove(lease.key, stop));
     }
   }
+  // After the leases, since a restore places its pin before it drops its lease.
+  for (const Pin& pin : TRY(named_pins(repository, stop)))
+    held = std::min(held.value_or(Lsn::max()), pin.from);
   return held;
 }
 

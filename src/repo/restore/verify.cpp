@@ -8,6 +8,8 @@
 #include "repo/restore/end_witnesses.h"
 #include "repo/restore/incremental_check.h"
 #include "repo/restore/reader_lease.h"
+#include "repo/restore/run_check.h"
+#include "repo/runs/run.h"
 #include "runtime/fault.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
@@ -51,6 +53,7 @@ class Verifier {
     TRY(fault_point("verify.after_objects"));
     begin({.kind = Check::Kind::kStructure, .whole = request_.target.timeline.number == 0});
     TRY(note(check_structure()));
+    TRY(note(check_runs_have_parts(*repository_, stop_)));
     if (!request_.scheduled && report_.problems.empty()) {
       begin({.kind = Check::Kind::kIncrementals, .whole = request_.target.timeline.number == 0});
       TRY(note(check_incrementals()));
@@ -102,7 +105,7 @@ class Verifier {
   }
 
   Result<> read_every_object() {
-    std::vector<std::string> folders = {kLogFolder, kBackupsFolder, kReportsFolder};
+    std::vector<std::string> folders = {kLogFolder, kBackupsFolder, kRunsFolder, kReportsFolder};
     for (std::size_t i = 0; i < folders.size(); ++i) {
       const Listing listing = TRY(list_own(folders[i]));
       for (const auto& object : listing.objects) progress_.total += object.bytes;
@@ -275,6 +278,10 @@ class Verifier {
     begin(check);
     TRY(restore(repository_, plan, request_.work_dir, request_.restore, progress_, stop_));
     report_.restored = plan;
+    if (const Result<> same = check_pages_on_demand(repository_, plan, request_.work_dir, stop_); !same) {
+      resume({.kind = Check::Kind::kStructure});  // The backup itself is good.
+      TRY(note(same));
+    }
     if (!request_.check) return {};
     const auto checked = request_.check(request_.work_dir);
     if (stop_.stop_requested()) return fail(ErrorCode::kStopped, "stopped");

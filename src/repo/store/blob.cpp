@@ -25,6 +25,12 @@ void Blob::append(ByteView bytes) {
   store_raw(data() + size_ - bytes.size(), bytes);
 }
 
+void Blob::cut_to(ByteRange range) {
+  const ByteView kept = view().substr(std::min(range.offset, size_), range.bytes);
+  if (!kept.empty() && kept.data() != data()) std::memmove(data(), kept.data(), kept.size());
+  size_ = kept.size();
+}
+
 ByteSpan Blob::padded_span() const { return {data(), round_up_to_block(size_)}; }
 
 }  // namespace tideline::repo

@@ -2,10 +2,13 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <string>
 
 #include "base/bytes.h"
 #include "repo/store/pace.h"
+
+struct evp_cipher_ctx_st;
 
 namespace tideline::repo {
 
@@ -15,9 +18,20 @@ using Tag = std::array<char, 16>;
 [[nodiscard]] Bytes stretch_key(ByteView user_key, ByteView salt);
 [[nodiscard]] Bytes derive_key(ByteView master_key, ByteView label);
 
-// AES-256-GCM in place, with a fixed nonce: use each key once.
-[[nodiscard]] Tag encrypt(ByteView one_time_key, ByteView associated, ByteSpan data, Pace pace);
-[[nodiscard]] bool decrypt(ByteView one_time_key, ByteView associated, ByteSpan data, Tag tag);
+// AES-256-GCM. Use each nonce once with a key. The input may begin at `to`. For one thread.
+class Cipher {
+ public:
+  explicit Cipher(ByteView key);
+
+  [[nodiscard]] Tag encrypt(std::uint32_t nonce, ByteView associated, ByteView plain, char* to, Pace pace);
+  [[nodiscard]] bool decrypt(std::uint32_t nonce, ByteView associated, ByteView encrypted, char* to, Tag tag);
+
+ private:
+  void run(std::uint32_t nonce, ByteView associated, ByteView from, char* to, bool encrypting, Pace pace);
+  bool finish();
+
+  std::shared_ptr<evp_cipher_ctx_st> context_;
+};
 
 [[nodiscard]] std::string sha256_hex(ByteView bytes);
 // Only because S3 asks for it.

@@ -105,18 +105,23 @@ class Folder {
     return fail(stored.error().context(fmt::format("storing {} in {}", key, root_.string())));
   }
 
-  Result<Blob> get(const std::string& key, Blob into) {
+  Result<Blob> get(const std::string& key, Blob into, ByteRange range) {
     TRY(fault_point("repo.store"));
     const File file = TRY(File::open(root_ / key, {.urgency = read_urgency_, .direct = true}));
     const std::uint64_t size = TRY(file.size());
     if (size > kMaxObjectBytes) return fail(ErrorCode::kCorrupt, "{} is damaged: it is too large", key);
-    into.resize(size);
+    const std::uint64_t from = std::min(range.offset, size) / kDirectAlignment * kDirectAlignment;
+    into.resize(0);
+    into.resize(std::min(range.end(), size) - from);
     const Result<> readable = fault_point("repo.store.read");
-    const Result<std::size_t> got = readable ? file.read_at(0, into.padded_span()) : fail(readable.error());
+    const Result<std::size_t> got =
+        readable ? file.read_at(from, into.padded_span()) : fail(readable.error());
     // Repository tells a bad sector from a disk that has gone.
     if (!got && got.error().code == ErrorCode::kIo)
       return fail(ErrorCode::kCorrupt, "{} is damaged: {}", key, got.error().message);
-    if (TRY(got) != size) return fail(ErrorCode::kIo, "{} changed while it was read", file.path().string());
+    if (TRY(got) != std::min(into.padded_span().size(), size - from))
+      return fail(ErrorCode::kIo, "{} changed while it was read", file.path().string());
+    into.cut_to({range.offset - from, range.bytes});
     return into;
   }
 
@@ -270,9 +275,10 @@ class FolderStore final : public Store {
                        Pace pace) override {
     return abandonable(stop, [=, folder = folder_] { return folder->put(key, contents, pace); });
   }
-  Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) override {
-    into = TRY(abandonable(stop, [key, memory = std::exchange(into, {}), folder = folder_] {
-      return folder->get(key, memory);
+  Result<> get_range(const std::string& key, Blob& into, const std::stop_token& stop,
+                     std::optional<ByteRange> range) override {
+    into = TRY(abandonable(stop, [key, range, memory = std::exchange(into, {}), folder = folder_] {
+      return folder->get(key, memory, range.value_or(ByteRange{0, kMaxObjectBytes}));
     }));
     return {};
   }

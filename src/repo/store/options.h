@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "base/bytes.h"
@@ -38,6 +39,8 @@ struct RepositoryOptions {
   int compression_level = 1;  // zstd's; 0 turns compression off.
   S3Options s3;
   Urgency read_urgency = Urgency::kBulk;  // From a folder.
+  // Whether every member reads frames and runs, which 0.4.0 does not. Until then none are written.
+  std::function<bool()> all_read_frames = [] { return true; };
 };
 
 struct ArchiveOptions {
@@ -48,6 +51,8 @@ struct ArchiveOptions {
   // Each of these is a folder that one request lists.
   std::size_t chunks_in_batch = 1000;
   std::size_t batches_in_stream = 900;
+  std::uint64_t run_bytes = 64 * kMiB;  // Of log, for each of the shortest runs.
+  std::uint64_t runs_merged = 32;       // Into one of the next length.
   // Whether a commit's summary shows a change so large that `tideline log` should find it quickly. Optional.
   bool (*is_large)(ByteView summary) = nullptr;
 };

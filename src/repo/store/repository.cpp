@@ -50,6 +50,7 @@ Result<std::shared_ptr<Repository>> Repository::open(const RepositoryOptions& op
 }
 
 const std::string& Repository::url() const { return shared_->options.url; }
+bool Repository::writes_frames() const { return shared_->options.all_read_frames(); }
 Store& Repository::store() const { return *shared_->store; }
 
 void Repository::reload(const RepositoryOptions& options) {
@@ -262,9 +263,17 @@ Result<> Repository::store_object(const std::string& key, const Blob& contents, 
 }
 
 Result<> Repository::put(const std::string& key, ByteView contents, Blob& scratch,
-                         const std::stop_token& stop, Pace pace, const std::function<void()>& on_encoded) {
-  TRY(TRY(codec(stop))->encode(key, contents, scratch, pace));
+                         const std::stop_token& stop, Pace pace, const std::function<void()>& on_encoded,
+                         const Framing& framing) {
+  const Codec* format = TRY(codec(stop));
+  TRY(writes_frames() ? format->encode_in_frames(key, contents, framing, scratch, pace)
+                      : format->encode(key, contents, scratch, pace));
   if (on_encoded) on_encoded();
+  return put_encoded(key, contents, scratch, stop, pace);
+}
+
+Result<> Repository::put_encoded(const std::string& key, ByteView contents, Blob& scratch,
+                                 const std::stop_token& stop, Pace pace) {
   auto stored = store_object(key, scratch, stop, pace);
   if (stored || stored.error().code != ErrorCode::kExists) return stored;
   Blob existing;
@@ -275,30 +284,61 @@ Result<> Repository::put(const std::string& key, ByteView contents, Blob& scratc
 
 Result<> Repository::put(const std::string& key, ByteView contents, const std::stop_token& stop) {
   Blob scratch;
-  return put(key, contents, scratch, stop);
+  TRY(TRY(codec(stop))->encode(key, contents, scratch));
+  return put_encoded(key, contents, scratch, stop, Pace::kFlatOut);
+}
+
+// An object is damaged only if it reads so on both sides of a sound answer from the same place.
+template <class Call>
+std::invoke_result_t<Call> Repository::doubting_damage(const std::stop_token& stop, const Call& read) {
+  if (auto first = read(); first || first.error().code != ErrorCode::kCorrupt) return first;
+  TRY(patiently(stop, [&] { return confirm_present(stop); }));
+  return read();
 }
 
 Result<> Repository::get(const std::string& key, Blob& contents, Blob& scratch, const std::stop_token& stop) {
   const Codec* format = TRY(codec(stop));
-  const auto read = [&]() -> Result<> {
+  return doubting_damage(stop, [&]() -> Result<> {
     TRY(get_plain(key, scratch, stop));
     return format->decode(key, scratch, contents);
-  };
-  if (auto first = read(); first || first.error().code != ErrorCode::kCorrupt) return first;
-  // It is damaged only if it reads so on both sides of a sound answer from the same place.
-  TRY(patiently(stop, [&] { return confirm_present(stop); }));
-  return read();
+  });
+}
+
+Result<std::optional<FrameDirectory>> Repository::get_directory(const std::string& key,
+                                                                std::size_t expected_bytes, Blob& scratch,
+                                                                const std::stop_token& stop) {
+  const Codec* format = TRY(codec(stop));
+  return doubting_damage(stop, [&]() -> Result<std::optional<FrameDirectory>> {
+    TRY(get_plain(key, scratch, stop, ByteRange{0, std::max(expected_bytes, Codec::kLeadBytes)}));
+    const std::optional<std::uint64_t> end = Codec::directory_end(scratch.view());
+    if (!end) return std::nullopt;
+    if (*end > scratch.size()) TRY(get_plain(key, scratch, stop, ByteRange{0, *end}));
+    return TRY(format->decode_directory(key, scratch.view()));
+  });
+}
+
+Result<ByteView> Repository::get_part(const std::string& key, const FrameDirectory& directory, ByteRange part,
+                                      ObjectBuffers& buffers, const std::stop_token& stop) {
+  const Codec* format = TRY(codec(stop));
+  if (part.bytes == 0) return ByteView();
+  const FrameDirectory::Span frames = directory.holding(part);
+  TRY(doubting_damage(stop, [&]() -> Result<> {
+    TRY(get_plain(key, buffers.scratch, stop, directory.stored(frames)));
+    return format->decode_frames(key, directory, frames, buffers.scratch.span(), buffers.contents);
+  }));
+  return buffers.contents.view().substr(part.offset - directory.content_starts[frames.first], part.bytes);
 }
 
 Result<> Repository::put_plain(const std::string& key, const Blob& contents, const std::stop_token& stop) {
   return store_object(key, contents, stop, Pace::kFlatOut);
 }
 
-Result<> Repository::get_plain(const std::string& key, Blob& contents, const std::stop_token& stop) {
+Result<> Repository::get_plain(const std::string& key, Blob& contents, const std::stop_token& stop,
+                               std::optional<ByteRange> range) {
   return patiently(stop, [&]() -> Result<> {
     // Only the second look has a check before it.
     for (int look = 0; look < 2; ++look) {
-      auto found = store().get(key, contents, stop);
+      auto found = store().get(key, contents, stop, range);
       if (found || found.error().code != ErrorCode::kNotFound) return found;
       TRY(confirm_present(stop));
       TRY(confirm_current(stop));

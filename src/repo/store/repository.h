@@ -8,6 +8,7 @@
 #include <stop_token>
 #include <string>
 
+#include "repo/store/frames.h"
 #include "repo/store/options.h"
 #include "repo/store/store.h"
 #include "repo/store/tally.h"
@@ -58,23 +59,34 @@ class Repository {
   [[nodiscard]] Result<> connect_to_write(const std::stop_token& stop);
   [[nodiscard]] const std::string& url() const;
   [[nodiscard]] bool is_s3() const { return url().starts_with("s3://"); }
+  // See RepositoryOptions::all_read_frames.
+  [[nodiscard]] bool writes_frames() const;
 
   // Durable on return. Finding the same contents there is success; other contents are kExists.
-  // `scratch` is working memory that the caller may keep between calls.
+  // This one is for large objects, and writes frames if it may. `scratch` is working memory that the caller
+  // may keep between calls.
   [[nodiscard]] Result<> put(const std::string& key, ByteView contents, Blob& scratch,
                              const std::stop_token& stop, Pace pace = Pace::kFlatOut,
-                             const std::function<void()>& on_encoded = {});
+                             const std::function<void()>& on_encoded = {}, const Framing& framing = {});
   [[nodiscard]] Result<> put(const std::string& key, ByteView contents, const std::stop_token& stop);
   [[nodiscard]] Result<> get(const std::string& key, Blob& contents, Blob& scratch,
                              const std::stop_token& stop);
   [[nodiscard]] Result<Bytes> get(const std::string& key, const std::stop_token& stop);
+  // For StoredObject. Nothing for an object without frames.
+  [[nodiscard]] Result<std::optional<FrameDirectory>> get_directory(const std::string& key,
+                                                                    std::size_t expected_bytes, Blob& scratch,
+                                                                    const std::stop_token& stop);
+  [[nodiscard]] Result<ByteView> get_part(const std::string& key, const FrameDirectory& directory,
+                                          ByteRange part, ObjectBuffers& buffers,
+                                          const std::stop_token& stop);
   [[nodiscard]] Result<Listing> list(const std::string& folder, const std::stop_token& stop,
                                      std::span<const std::string> shares = {});
   [[nodiscard]] Result<> remove(const std::string& key, const std::stop_token& stop);
 
   // As they are stored, and so readable without the key.
   [[nodiscard]] Result<> put_plain(const std::string& key, const Blob& contents, const std::stop_token& stop);
-  [[nodiscard]] Result<> get_plain(const std::string& key, Blob& contents, const std::stop_token& stop);
+  [[nodiscard]] Result<> get_plain(const std::string& key, Blob& contents, const std::stop_token& stop,
+                                   std::optional<ByteRange> range = {});
   // See Store.
   [[nodiscard]] Result<> prepare(const std::stop_token& stop);
   [[nodiscard]] Result<std::uint64_t> remove_all(std::span<const std::string> keys,
@@ -97,10 +109,14 @@ class Repository {
   Result<> accept_identity(ByteView identity);
   Result<> confirm_present(const std::stop_token& stop);
   Result<> refuse_as_stale(const std::stop_token& stop);
+  Result<> put_encoded(const std::string& key, ByteView contents, Blob& scratch, const std::stop_token& stop,
+                       Pace pace);
   Result<> store_object(const std::string& key, const Blob& contents, const std::stop_token& stop, Pace pace);
 
   template <class Call>
   std::invoke_result_t<Call> patiently(const std::stop_token& stop, const Call& call);
+  template <class Call>
+  std::invoke_result_t<Call> doubting_damage(const std::stop_token& stop, const Call& read);
   // For what changes the place.
   template <class Call>
   std::invoke_result_t<Call> between_checks(const std::stop_token& stop, const Call& call);

@@ -60,6 +60,7 @@ Result<> judge(long status, const S3Request& request, ByteView reply) {
   if (name == "NoSuchKey") return fail(ErrorCode::kNotFound, "{}", said);
   // Like damage, it spoils this object alone.
   if (name == "InvalidObjectState") return fail(ErrorCode::kCorrupt, "{}: it {}", said, kInColdStorage);
+  if (name == "InvalidRange") return fail(ErrorCode::kTooLarge, "{}", said);
   if (name == "NoSuchBucket") return fail(ErrorCode::kInvalid, "{}; create the bucket first", said);
   if (status == 507 || name.contains("QuotaExceeded")) return fail(ErrorCode::kDiskFull, "{}", said);
   if (status == 401 || status == 403 || name == "ExpiredToken" || name == "InvalidToken") {
@@ -249,7 +250,8 @@ Result<S3Answer> S3Client::send(const S3Request& request, Blob& reply, const std
     const long status = TRY(connection->exchange(url, request, options_, key, retrying, reply, stop));
     TRY(judge(status, request, reply.view()));
     S3Answer answer{connection->header("ETag"), connection->header("x-amz-checksum-crc32c"),
-                    connection->header("x-amz-delete-marker") == "true", connection->header("Content-Type")};
+                    connection->header("x-amz-delete-marker") == "true", connection->header("Content-Type"),
+                    connection->header("Content-Range")};
     if (!has_form_of_s3(request, answer, reply.view())) return not_from_s3(status);
     return answer;
   };

@@ -28,6 +28,7 @@ struct S3Answer {
   std::string crc32c;  // Of what it has stored, if it says.
   bool left_delete_marker = false;
   std::string content_type;
+  std::string content_range;
 };
 
 // Whether S3 has accepted the credentials, and refused them the right.
@@ -43,7 +44,7 @@ class S3Client {
   S3Client(std::string bucket, S3Options options, std::string base_url);
   ~S3Client();
 
-  // A missing key is kNotFound, a failed condition kExists, and a server that
+  // A missing key is kNotFound, a failed condition kExists, a range past the end kTooLarge, and a server that
   // has not answered by the last attempt kUnavailable.
   [[nodiscard]] Result<S3Answer> send(const S3Request& request, Blob& reply, const std::stop_token& stop);
   [[nodiscard]] S3Credentials& credentials() { return credentials_; }

@@ -54,6 +54,20 @@ bool vouches_for(const S3Answer& answer, ByteView contents) {
   return answer.etag.contains(digits);
 }
 
+// Gives the size of the whole object. A server may ignore the range, and send it all.
+Result<std::uint64_t> fit_to_range(const S3Answer& answer, ByteRange range, Blob& reply) {
+  static const RE2 kRange(R"(bytes (\d+)-\d+/(\d+))");
+  std::uint64_t offset = 0;
+  std::uint64_t size = reply.size();
+  if (answer.content_range.empty()) {
+    reply.cut_to(range);
+  } else if (!RE2::FullMatch(answer.content_range, kRange, &offset, &size) || offset != range.offset ||
+             offset + reply.size() != std::min(range.end(), size)) {
+    return fail(ErrorCode::kUnavailable, "the answer is not the range that was asked for; check s3_endpoint");
+  }
+  return size;
+}
+
 // Only pieces and chunks are large enough to go up in parts.
 bool is_own_upload(const std::string& key) {
   static const RE2 kOwn(R"(backups/[^/]+/pages/[0-9a-f]{16}(-[0-9a-f]{16}){2})"
@@ -99,16 +113,24 @@ class S3Store final : public Store {
 
   // Only an answer to this very request is believed. S3 sends an object with the type that was asked for, and
   // names the key that it lacks. Where a server does not, a listing decides.
-  Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) override {
+  Result<> get_range(const std::string& key, Blob& into, const std::stop_token& stop,
+                     std::optional<ByteRange> range) override {
     const std::string type = "application/x-tideline-" + random_hex(8);
-    const auto answer = client_->send({"GET", prefix_ + key, {{"response-content-type", type}}}, into, stop);
+    S3Request request{"GET", prefix_ + key, {{"response-content-type", type}}};
+    if (range) request.headers.push_back(fmt::format("Range: bytes={}-{}", range->offset, range->end() - 1));
+    const auto answer = client_->send(request, into, stop);
+    if (range && !answer && answer.error().code == ErrorCode::kTooLarge) {
+      into.resize(0);
+      return {};
+    }
+    const std::uint64_t size = answer && range ? TRY(fit_to_range(*answer, *range, into)) : into.size();
     if (answer && answer->content_type.starts_with(type)) return {};
     if (!answer &&
         (answer.error().code != ErrorCode::kNotFound || key_in_error(into.view()) == prefix_ + key))
       return fail(answer.error());
     const std::optional<Listed> listed = TRY(look_up(key, stop));
     if (!listed) return fail(ErrorCode::kNotFound, "the bucket has no {}{}", prefix_, key);
-    if (answer && listed->bytes == into.size() && answer->etag.contains(listed->etag)) return {};
+    if (answer && listed->bytes == size && answer->etag.contains(listed->etag)) return {};
     return fail(ErrorCode::kUnavailable, "the answer for {} is not what the bucket lists; check s3_endpoint",
                 key);
   }

@@ -16,6 +16,13 @@
 
 namespace tideline::repo {
 
+struct ByteRange {
+  std::uint64_t offset = 0;
+  std::uint64_t bytes = 0;
+
+  [[nodiscard]] std::uint64_t end() const { return offset + bytes; }
+};
+
 // Reusable memory for one object, fit for direct I/O. Copies share the memory, so that a call which
 // was abandoned in a hung system call can keep it alive. Discard a blob after kStopped.
 class Blob {
@@ -27,6 +34,8 @@ class Blob {
   // New bytes have no particular value.
   void resize(std::size_t size);
   void append(ByteView bytes);
+  // Keeps what it has of that range.
+  void cut_to(ByteRange range);
   [[nodiscard]] char* data() const { return memory_ ? memory_->data() : nullptr; }
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] ByteView view() const { return {data(), size_}; }
@@ -37,6 +46,12 @@ class Blob {
  private:
   std::shared_ptr<AlignedBuffer> memory_;
   std::size_t size_ = 0;
+};
+
+// A thread that reads many objects keeps one pair.
+struct ObjectBuffers {
+  Blob contents;
+  Blob scratch;
 };
 
 inline constexpr std::uint64_t kMaxObjectBytes = 512 * kMiB;
@@ -78,7 +93,11 @@ class Store {
                              Pace pace = Pace::kFlatOut) {
     return put_at_pace(key, contents, stop, pace);
   }
-  [[nodiscard]] virtual Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) = 0;
+  // A range, which must not be empty, gives fewer bytes only where the object ends.
+  [[nodiscard]] Result<> get(const std::string& key, Blob& into, const std::stop_token& stop,
+                             std::optional<ByteRange> range = {}) {
+    return get_range(key, into, stop, range);
+  }
   // put(), but only into a place that has `witness`, whatever is mounted or answers meanwhile. Else
   // kNotFound. The witness must lie in the same folder, and have the same contents.
   [[nodiscard]] virtual Result<> put_beside(const std::string& witness, const std::string& key,
@@ -110,6 +129,8 @@ class Store {
  private:
   virtual Result<> put_at_pace(const std::string& key, const Blob& contents, const std::stop_token& stop,
                                Pace pace) = 0;
+  virtual Result<> get_range(const std::string& key, Blob& into, const std::stop_token& stop,
+                             std::optional<ByteRange> range) = 0;
   virtual Result<Listing> list_in_shares(const std::string& folder, const std::stop_token& stop,
                                          std::span<const std::string> shares) = 0;
 

@@ -11,7 +11,9 @@
 #include "repo/backup/failed_backups.h"
 #include "repo/backup/known_damage.h"
 #include "repo/backup/manifest.h"
+#include "repo/restore/pin.h"
 #include "repo/restore/reader_lease.h"
+#include "repo/runs/run.h"
 #include "repo/upkeep/grace.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
@@ -215,6 +217,8 @@ class Expirer {
       }
     }
     expiry_.log_kept_from = oldest_kept == nullptr ? Lsn() : oldest_kept->start.value_or(Lsn());
+    for (const Pin& pin : TRY(named_pins(repository_, stop_)))
+      spare_log(pin.from, fmt::format("the restore on demand with pin {}", pin.name()));
     spare_log(held_, "a running restore or verification");
     for (const BackupInfo& backup : backups) {
       const bool kept = needed.contains(backup.id);
@@ -294,6 +298,7 @@ class Expirer {
     } else {
       TRY(recorded);
     }
+    TRY(remove_runs(cut));
     for (const ArchiveIndex::Stream& stream : std::views::reverse(archive.streams())) {
       if (stream.name.first >= cut) continue;
       // The newest one's history says which timeline is the last.
@@ -309,6 +314,22 @@ class Expirer {
     if (dry_run_ || cut == Lsn()) return {};
     return Landmarks::remove_before(repository_, first_kept ? first_kept->start : cut,
                                     first_kept ? first_kept->latest : WallTime(), stop_);
+  }
+
+  // Also those that reach past the cut: what was deleted must not outlive its log in them.
+  Result<> remove_runs(Lsn cut) {
+    const auto remove = [&](const RunObjects& objects) -> Result<> {
+      for (const auto* kind : {&objects.heads, &objects.parts}) {
+        std::vector<std::string> keys;
+        for (const Listing::Object& object : *kind) {
+          keys.push_back(object.name);
+          bytes_removed_ += object.bytes;
+        }
+        TRY(remove_all(keys));
+      }
+      return {};
+    };
+    return visit_runs(repository_, cut, remove, stop_);
   }
 
   // Whether none is left.

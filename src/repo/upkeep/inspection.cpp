@@ -154,6 +154,7 @@ Result<Inspection> Inspector::look(Repository& repository, Lsn archived, std::in
     if (part == 0) return survey(repository, stop);
     found_.verification = TRY(last_verification(repository, stop));
     found_.findings = TRY(read_findings(repository, stop));
+    found_.pins = TRY(list_pins(repository, stop));
     return {};
   }));
   Lsn end = std::max(archived, found_.overview.archive_end);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "repo/archive/archive_index.h"
+#include "repo/restore/pin.h"
 #include "repo/restore/verify.h"
 
 namespace tideline::repo {
@@ -44,6 +45,7 @@ struct Inspection {
   Coverage coverage;
   std::optional<Verification> verification;  // The last.
   std::vector<Finding> findings;
+  std::vector<Pin> pins;
   Lsn log_needed_from = Lsn::max();  // Zero while the archive alone is meant to restore the shard.
 
   // By the end mark at which a range begins: a time in the log that is not before it. Zero if it has none.

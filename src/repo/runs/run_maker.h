@@ -1,0 +1,14 @@
+#pragma once
+
+#include "repo/archive/archiver.h"
+
+namespace tideline::repo {
+
+// Stores the runs of what an archiver stores, and merges them into ever longer ones. It never holds the
+// archive up: what it has no memory for, it later reads back from there. A run that cannot be made is left
+// out.
+[[nodiscard]] std::shared_ptr<ArchiveFollower> start_making_runs(std::shared_ptr<Repository> repository,
+                                                                 History history,
+                                                                 const ArchiveOptions& options);
+
+}  // namespace tideline::repo

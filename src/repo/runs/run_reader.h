@@ -1,0 +1,25 @@
+#pragma once
+
+#include "repo/runs/run.h"
+#include "repo/store/fetch_cache.h"
+
+namespace tideline::repo {
+
+// Consecutive, oldest first.
+using Runs = std::vector<std::shared_ptr<const Run>>;
+
+// The list of what all of them did to some sorted pages. If one is lost or damaged, it says which.
+[[nodiscard]] Result<Bytes> read_changes(const Runs& runs, std::span<const PageRange> pages,
+                                         FetchCache& cache, const std::stop_token& stop,
+                                         std::shared_ptr<const Run>* spoiled = nullptr);
+
+// Past the last page that they change.
+[[nodiscard]] std::uint64_t page_count_of(const Runs& runs);
+
+// Cuts the pages below `page_count` into zones, of which the runs hold about `zone_bytes` each. It cuts at
+// multiples of `unit`, and after `most_units` at the latest.
+[[nodiscard]] std::vector<PageRange> zones_of(const Runs& runs, std::uint64_t page_count,
+                                              std::uint64_t zone_bytes, std::uint64_t unit = 1,
+                                              std::uint64_t most_units = kMaxPageCount);
+
+}  // namespace tideline::repo
