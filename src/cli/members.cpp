@@ -312,6 +312,15 @@ class Membership {
   ShardKit kit_;
 };
 
+Result<> finish_upgrade(const Flags& flags) {
+  const ShardLink link = TRY(ShardLink::open(flags.shard));
+  const Survey survey = link.survey();
+  TRY(link.call_with_progress(TRY(survey.require_primary())->member, "finish-upgrade"));
+  fmt::print(
+      "The upgrade is finished. Nodes and tools of 0.4.0 now refuse this shard and its new backups.\n");
+  return {};
+}
+
 }  // namespace
 
 void add_member_commands(Command program) {
@@ -352,6 +361,10 @@ void add_member_commands(Command program) {
       .option("--node-set KEY=VALUE", flags.node_settings, setting_help)
       .shard(flags.shard)
       .run(runs(&Membership::replace));
+  node.add("finish-upgrade", "Once all nodes are upgraded, end the way back and use the new formats",
+           {"tideline node finish-upgrade"})
+      .shard(flags.shard)
+      .run([&flags] { return finish_upgrade(flags); });
 }
 
 }  // namespace tideline::cli

@@ -132,6 +132,7 @@ void add_repository(Json& report, const Config& config, const NodeView* primary)
   report["restorable_ranges"] = Json::array();
   report["unchecked_ranges"] = Json::array();
   report["backups"] = Json::array();
+  report["pins"] = Json::array();
   add_losses(report["problems"], seen ? seen->losses : known);
   if (!seen) {
     for (const Json& concern : told("concerns")) {
@@ -157,6 +158,10 @@ void add_repository(Json& report, const Config& config, const NodeView* primary)
         std::max(report.at("timeline").get<std::uint64_t>(), overview.history.newest().number);
   }
   add_ranges(report, *seen);
+  for (const repo::Pin& pin : seen->pins) {
+    report["pins"].push_back(
+        {{"id", pin.name()}, {"from_lsn", pin.from.to_string()}, {"text", printable(pin.describe())}});
+  }
   for (const repo::BackupInfo& backup : overview.backups) {
     report["backups"].push_back(
         {{"id", backup.id},

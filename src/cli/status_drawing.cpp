@@ -175,6 +175,7 @@ std::string draw_status(const Json& report) {
                                          text_of(report.at("repo"))));
   for (const Json& slot : report.value("slots", Json::array())) out += labelled("Slot", describe_slot(slot));
   out += labelled("Backups", describe_backups(report));
+  for (const Json& pin : report.value("pins", Json::array())) out += labelled("Pin", text_of(pin.at("text")));
   if (const Json& last = report.at("verification"); !last.is_null()) {
     out += labelled("Verified", fmt::format("at {}Z, and {}", text_of(last.at("time")).substr(0, 19),
                                             last.at("passed") == false ? "failed"

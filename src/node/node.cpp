@@ -10,6 +10,7 @@
 #include "node/parts/service.h"
 #include "node/parts/standing.h"
 #include "node/parts/storage.h"
+#include "node/peers/last_release.h"
 #include "node/roles/handover.h"
 #include "node/roles/leader.h"
 #include "node/roles/manual_rewind.h"
@@ -212,6 +213,13 @@ class RunningNode final : public Node {
     const auto instance = service_.serving.borrow();
     if (!instance) return fail(not_serving());
     return instance->cache().checkpoint(spread, EitherStop(stop, instance.recalled()).token());
+  }
+
+  Result<> finish_upgrade(const std::stop_token& stop) override {
+    const auto leader = service_.leader.borrow();
+    if (!leader) return fail(not_primary(links_));
+    return shut_out_last_release(config_, *links_.peers, links_.records, false,
+                                 EitherStop(stop, leader.recalled()).token());
   }
 
   Result<Lsn> restore_point(const std::string& name, const std::stop_token& stop) override {

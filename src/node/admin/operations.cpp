@@ -217,6 +217,9 @@ constexpr auto kOperations = std::to_array<Entry>({
   {"resync", Kind::kLongWork, [](Node& node, const Json&, Stop stop) -> Result<Json> {
      return json_of(TRY(node.resync(stop)));
    }},
+  {"finish-upgrade", Kind::kLongWork, [](Node& node, const Json&, Stop stop) {
+     return nothing(node.finish_upgrade(stop));
+   }},
   {"rollback", Kind::kLongWork, roll_back},
   {"discarded", Kind::kRead, discarded},
   {"describe", Kind::kRead, describe},
