@@ -200,6 +200,7 @@ Json shard_report(const ShardLink& link, const Survey& survey) {
       {"etcd_error", survey.etcd_error ? Json(survey.etcd_error->message) : Json()},
       {"primary_hidden", survey.primary_is_hidden()},
       {"commits", commits},
+      {"history", primary != nullptr ? primary->status.value("history", Json()) : Json()},
       {"slots", primary != nullptr ? primary->status.value("slots", Json::array()) : Json::array()},
       {"problems", problems_of(link, survey)},
       {"nodes", Json::array()}};

@@ -174,6 +174,13 @@ std::string draw_status(const Json& report) {
                                          delay > 0 ? ", " + time_of(delay) + " behind," : "",
                                          text_of(report.at("repo"))));
   for (const Json& slot : report.value("slots", Json::array())) out += labelled("Slot", describe_slot(slot));
+  if (const Json history = report.value("history", Json()); !history.is_null()) {
+    out +=
+        labelled("History",
+                 fmt::format("readable from {} ({}){}", text_of(history.at("from_time")),
+                             text_of(history.at("from_lsn")),
+                             history.at("short_of_room") == true ? "; cut short for lack of disk room" : ""));
+  }
   out += labelled("Backups", describe_backups(report));
   for (const Json& pin : report.value("pins", Json::array())) out += labelled("Pin", text_of(pin.at("text")));
   if (const Json& last = report.at("verification"); !last.is_null()) {

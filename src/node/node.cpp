@@ -342,6 +342,7 @@ class RunningNode final : public Node {
     const txn::DatabaseStatistics statistics = instance.database().statistics();
     status.rollbacks = statistics.rollbacks;
     status.deadlocks = statistics.deadlocks;
+    status.readable_from = instance.database().history_start();
     if (const changes::SlotKeeper* keeper = instance.slots().keeper()) status.slots = keeper->slots();
     if (instance.backups() == nullptr) return;
     for (const auto& [id, progress] : instance.backups()->running())

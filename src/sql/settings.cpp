@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "sql/error.h"
+#include "sql/moment.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -136,6 +137,11 @@ std::string isolation(const Definition& /*setting*/, std::string_view text) {
   return std::string(name_of(parse_isolation(text)));
 }
 
+std::string moment(const Definition& /*setting*/, std::string_view text) {
+  (void)parse_moment(text);
+  return std::string(text);
+}
+
 constexpr std::string_view kTrue = "true,yes,1";
 constexpr auto kDefinitions = std::to_array<Definition>({
     {"application_name", "", short_text, true},
@@ -178,6 +184,8 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"statement_timeout", "0", duration},
     {"synchronize_seqscans", "on", flag},
     {"synchronous_commit", "on", fixed, false, kTrue},
+    {"tideline.as_of", "", moment},
+    {"tideline.confirm", "statement", choice, false, "statement,commit"},
     {"TimeZone", "UTC", zone, true},
     {"transaction_timeout", "0", duration},
     {"wal_level", "logical", nullptr},
@@ -306,7 +314,8 @@ const std::string& Settings::value_of(std::string_view name) const {
 void Settings::set(std::string_view name, std::optional<std::string_view> value, bool local) {
   const std::size_t index = find(name).value_or(entries_.size());
   if (index == entries_.size()) {
-    if (!name.contains('.')) throw unknown_setting(name);
+    // A slip in tideline.as_of must not show the present.
+    if (!name.contains('.') || lowercase(name).starts_with("tideline.")) throw unknown_setting(name);
     if (!is_custom_name(name))
       throw SqlError(sqlstate::kInvalidName, "invalid configuration parameter name \"{}\"", name);
     if (index == kMaxSettings)
@@ -413,6 +422,8 @@ void Settings::derive_effects() {
   effects_.idle_session_timeout = timeout("idle_session_timeout");
   effects_.default_isolation = parse_isolation(value_of("default_transaction_isolation"));
   effects_.default_read_only = value_of("default_transaction_read_only") == "on";
+  effects_.as_of = value_of("tideline.as_of");
+  effects_.confirms_at_commit = value_of("tideline.confirm") == "commit";
   effects_.wants_warnings = value_of("client_min_messages") != "error";
   effects_.wants_notices = effects_.wants_warnings && value_of("client_min_messages") != "warning";
   format_.extra_float_digits = std::stoi(value_of("extra_float_digits"));

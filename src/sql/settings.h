@@ -35,6 +35,8 @@ class Settings {
     IsolationLevel default_isolation = IsolationLevel::kReadCommitted;
     bool default_read_only = false;
     std::vector<std::string> search_path = {"$user", "public"};
+    std::string as_of;  // Empty for the present.
+    bool confirms_at_commit = false;
     bool avoids_whole_tables = false;
     bool wants_notices = true;
     bool wants_warnings = true;

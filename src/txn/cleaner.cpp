@@ -114,8 +114,9 @@ Lsn Cleaner::choose_horizon() {
       std::max({database_.standby_horizon.load(), expired(0) ? log_ends_.front().second : Lsn(),
                 Lsn(end.bytes_since(Lsn(options.standby_hold_bytes)))});
 
-  const Lsn local = database_.waits.oldest_snapshot(saved_);
-  return std::max(recorded_horizon_.load(), std::min(local, standbys));
+  const Lsn allowed = std::min({saved_, standbys, database_.history->hold()});
+  primary_.cleaning_to = std::max(primary_.cleaning_to.load(), allowed);
+  return std::max(recorded_horizon_.load(), database_.waits.oldest_snapshot(allowed));
 }
 
 // Only before work that needs it, or an idle primary would log for ever.

@@ -22,7 +22,9 @@ Result<> Database::start_writing() {
   primary->decided = meta.first_undecided();
   primary->catalog_state = 2 * meta.catalog_version;
   primary->catalog_commit = cache.applied();
+  primary->cleaning_to = meta.horizon;
   parts_->owned_primary = std::move(primary);
+  parts_->history = std::make_unique<HistoryWindow>(*parts_, *parts_->owned_primary);
   parts_->cleaner = std::make_unique<Cleaner>(*parts_, *parts_->owned_primary, meta);
   parts_->primary = parts_->owned_primary.get();
   return {};
@@ -55,9 +57,14 @@ void Database::limit_log_rate(double bytes_per_second) {
 
 Result<> Database::clean_up() {
   if (!writable()) return {};
+  if (parts_->options.history_window != Duration()) TRY(parts_->history->run_round());
   while (TRY(parts_->cleaner->run_round())) {
   }
   return {};
+}
+
+std::optional<HistoryStart> Database::history_start() const {
+  return writable() ? parts_->history->start() : std::nullopt;
 }
 
 std::vector<Activity> Database::activity() const { return parts_->waits.activity(); }

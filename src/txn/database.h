@@ -4,12 +4,14 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "runtime/clock.h"
 #include "tree/ids.h"
+#include "txn/moment.h"
 
 namespace tideline {
 class PageCache;
@@ -32,6 +34,8 @@ struct DatabaseOptions {
   // fail with kSnapshotTooOld.
   Duration standby_hold_time = 10min;
   std::uint64_t standby_hold_bytes = 16 * kGiB;
+  // How long Transaction::go_back_to() can reach a moment, as far as the disks have room.
+  Duration history_window{};
   // How long a request for a strong table lock first holds others back. See Waits::stand_aside().
   Duration table_lock_patience = 250ms;
   // Asked before each write is logged, so it must be cheap; refuses with kDiskFull. Commits
@@ -95,6 +99,8 @@ class Database {
   // Does all the clean-up that saved and the snapshots allow now.
   [[nodiscard]] Result<> clean_up();
 
+  // Only a primary with a history window knows.
+  [[nodiscard]] std::optional<HistoryStart> history_start() const;
   [[nodiscard]] std::vector<Activity> activity() const;
   [[nodiscard]] DatabaseStatistics statistics() const;
   [[nodiscard]] PageCache& cache() const;

@@ -7,6 +7,7 @@
 #include "txn/backlog.h"
 #include "txn/cleaner.h"
 #include "txn/database.h"
+#include "txn/history_window.h"
 #include "txn/lanes.h"
 #include "txn/sequences.h"
 #include "txn/shared_rows.h"
@@ -30,6 +31,9 @@ struct Primary {
   // Twice the catalog version, plus one while a commit that changes it is being logged.
   std::atomic<std::uint64_t> catalog_state = 0;
   std::atomic<Lsn> catalog_commit;
+  std::atomic<Lsn> cleaning_to;  // No new snapshot may be older. It never falls.
+
+  [[nodiscard]] Snapshot::View view(PageCache& cache) const;
 };
 
 struct Database::Parts {
@@ -57,7 +61,9 @@ struct Database::Parts {
   std::array<Counters, 64> counters;
 
   std::unique_ptr<Primary> owned_primary;
-  std::unique_ptr<Cleaner> cleaner;  // Set before `primary`. Last, as it runs a thread.
+  // Set before `primary`. Last, as they run threads.
+  std::unique_ptr<HistoryWindow> history;
+  std::unique_ptr<Cleaner> cleaner;
 };
 
 }  // namespace tideline::txn

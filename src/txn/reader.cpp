@@ -14,7 +14,7 @@ std::unexpected<Error> snapshot_too_old() {
 // Time only moves forwards for a reader, and the horizon is logged before the clean-up that it
 // allows. So if the horizon has not passed the snapshot now, it had not during any earlier read.
 Result<> VersionReader::check_horizon(const View& view) {
-  if (TRY(read_meta(cache_)).meta.horizon <= view.position) return {};
+  if (TRY(read_meta(cache_)).meta.horizon <= view.oldest()) return {};
   return snapshot_too_old();
 }
 

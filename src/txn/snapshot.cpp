@@ -8,23 +8,6 @@
 namespace tideline::txn {
 namespace {
 
-Snapshot::View view_on_primary(PageCache& cache, const Primary& primary) {
-  for (;; yield_task()) {
-    const std::uint64_t catalog_state = primary.catalog_state.load();
-    const TransactionId decided = primary.decided.load();
-    const Lsn position = cache.applied();
-    // Both must be those of the position's moment.
-    if (catalog_state % 2 != 0 || primary.catalog_state.load() != catalog_state ||
-        primary.decided.load() != decided) {
-      continue;
-    }
-    return {.position = position,
-            .decided = decided,
-            .unstarted = primary.lanes->unstarted(),
-            .catalog_version = catalog_state / 2};
-  }
-}
-
 // The meta page may be ahead of the replayed prefix. The snapshot is then of that page's moment,
 // which the second pin waits for.
 Result<Snapshot::View> view_on_standby(PageCache& cache) {
@@ -39,6 +22,20 @@ Result<Snapshot::View> view_on_standby(PageCache& cache) {
 }
 
 }  // namespace
+
+Snapshot::View Primary::view(PageCache& cache) const {
+  for (;; yield_task()) {
+    const std::uint64_t catalog = catalog_state.load();
+    const TransactionId first_undecided = decided.load();
+    const Lsn position = cache.applied();
+    // Both must be those of the position's moment.
+    if (catalog % 2 != 0 || catalog_state.load() != catalog || decided.load() != first_undecided) continue;
+    return {.position = position,
+            .decided = first_undecided,
+            .unstarted = lanes->unstarted(),
+            .catalog_version = catalog / 2};
+  }
+}
 
 Result<Snapshot::View> TransactionState::view_of_now() {
   looked = true;
@@ -60,7 +57,7 @@ Result<Snapshot::View> TransactionState::view_of_now() {
     if (!view) publish_oldest_snapshot();
     return view;
   }
-  const Snapshot::View view = view_on_primary(database.cache, *primary);
+  const Snapshot::View view = primary->view(database.cache);
   reader.recent = &primary->lanes->recent();
   reader.depend_on(primary->catalog_commit.load());
   return view;
@@ -80,7 +77,7 @@ void TransactionState::publish_oldest_snapshot() {
 
 Snapshot::Snapshot(TransactionState& owner, const View& view) : owner_(&owner), view_(view) {
   view_.own_writes = owner.reader.own.writes;
-  owner.hold(view.position);
+  owner.hold(view.oldest());
 }
 
 Snapshot::Snapshot(Snapshot&& other) noexcept
@@ -94,7 +91,7 @@ Snapshot& Snapshot::operator=(Snapshot&& other) noexcept {
 }
 
 Snapshot::~Snapshot() {
-  if (owner_ != nullptr) owner_->let_go(view_.position);
+  if (owner_ != nullptr) owner_->let_go(view_.oldest());
 }
 
 Result<Snapshot> Transaction::snapshot() {
@@ -102,7 +99,7 @@ Result<Snapshot> Transaction::snapshot() {
   if (state.isolation == Isolation::kReadCommitted || !state.open) return latest_snapshot();
   if (!state.first_view) {
     state.first_view = TRY(state.view_of_now());
-    state.hold(state.first_view->position);
+    state.hold(state.first_view->oldest());
   }
   return Snapshot(state, *state.first_view);
 }
@@ -114,7 +111,7 @@ Result<> Transaction::adopt(const Snapshot& exported) {
   if (state.first_view) return fail(ErrorCode::kInvalid, "the transaction already has a snapshot");
   (void)TRY(state.view_of_now());  // It prepares the reader.
   state.first_view = exported.view();
-  state.hold(exported.position());
+  state.hold(exported.view().oldest());
   state.publish_oldest_snapshot();
   // Waits out a look by clean-up that has passed this session, and might miss the exporter too.
   (void)state.database.waits.oldest_snapshot(Lsn::max());

@@ -201,7 +201,7 @@ void TransactionState::end(Lsn commit_or_aborted) {
   }
   database.waits.release_tables(waiter, 0);
   database.waits.release_advisory(waiter, 0);
-  if (first_view) let_go(first_view->position);
+  if (first_view) let_go(first_view->oldest());
   first_view.reset();
   reader.own = {};
   meta_page = {};

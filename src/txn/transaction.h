@@ -125,7 +125,11 @@ class Snapshot {
     TransactionId unstarted{};  // and those of this one or later ones are not.
     std::uint64_t own_writes = 0;
     std::uint64_t catalog_version = 0;
+    Lsn decided_at = Lsn::max();    // If `decided` is that of an earlier position.
     bool may_be_overtaken = false;  // Taken on a standby, whose clean-up is another node's.
+
+    // The horizon must not pass this.
+    [[nodiscard]] Lsn oldest() const { return std::min(position, decided_at); }
   };
 
   Snapshot() = default;
@@ -207,6 +211,9 @@ class Transaction {
   // Makes another transaction's snapshot, which must live through the call, the first of this one. Only under
   // REPEATABLE READ, and before any snapshot().
   [[nodiscard]] Result<> adopt(const Snapshot& exported);
+  // Makes an earlier moment the snapshot of the whole transaction, which must not write. Before any
+  // snapshot(). kInvalid if this node cannot show exactly that moment.
+  [[nodiscard]] Result<> go_back_to(const Moment& moment);
   // Lets this object, which is never begun, read on another thread what `snapshot` of `owner` sees.
   // Call it on the owner's thread. While this reads, the owner must keep the snapshot and not roll
   // back, and may write only if it had already written since the snapshot. Afterwards it must

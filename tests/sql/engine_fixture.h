@@ -14,7 +14,8 @@ using namespace sql;  // NOLINT(google-build-using-namespace)
 
 class TestNode {
  public:
-  explicit TestNode(EngineOptions options = {}) : options_(std::move(options)) {
+  explicit TestNode(EngineOptions options = {}, txn::DatabaseOptions store = {})
+      : options_(std::move(options)), store_(std::move(store)) {
     options_.temporary_dir = storage.dir.path() / "temporary";
     open();
   }
@@ -41,11 +42,12 @@ class TestNode {
 
  private:
   void open() {
-    database.emplace(*storage.cache, txn::DatabaseOptions());
+    database.emplace(*storage.cache, store_);
     engine = tideline::must(Engine::open(*database, options_));
   }
 
   EngineOptions options_;
+  txn::DatabaseOptions store_;
 };
 
 // An answer is its rows, as "1|a;2|NULL"; without rows, its last tag; or else its SQLSTATE.
@@ -146,7 +148,8 @@ class TestSession final : public Client {
 
 class EngineTest : public testing::Test {
  protected:
-  explicit EngineTest(EngineOptions options = {}) : node(std::move(options)), sql((node.lead(), node)) {}
+  explicit EngineTest(EngineOptions options = {}, txn::DatabaseOptions store = {})
+      : node(std::move(options), std::move(store)), sql((node.lead(), node)) {}
 
   // Runs statements that must succeed.
   void given(std::string_view text) {

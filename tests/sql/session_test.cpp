@@ -172,6 +172,36 @@ bool is_held(TestSession& client) {
   return !released;
 }
 
+TEST_F(SessionTest, ProvisionalAnswersLeaveAtOnceButNoEndOfTheirTransactionDoes) {
+  ASSERT_TRUE(session.release_output());
+  node.storage.stop_saving();
+  given("UPDATE t SET n = 1 WHERE id = 1");
+  for (const std::string_view end :
+       {"COMMIT", "ROLLBACK", "SELECT 1 / 0", "COMMIT; BEGIN; INSERT INTO t VALUES (8, 0)",
+        "ROLLBACK; BEGIN; INSERT INTO t VALUES (9, 0)", "RESET tideline.confirm"}) {
+    TestSession other(node);
+    other("SET tideline.confirm = 'commit'");
+    ASSERT_TRUE(other.session->release_output());
+    EXPECT_EQ(other("BEGIN; UPDATE t SET n = n + 1 WHERE id = 1"), "UPDATE 1");
+    EXPECT_FALSE(is_held(other));
+    other(end);
+    EXPECT_TRUE(is_held(other)) << end;
+  }
+  TestSession reader(node);
+  reader("BEGIN; SET tideline.confirm = 'commit'; SELECT n FROM t WHERE id = 1");
+  EXPECT_TRUE(is_held(reader));
+}
+
+TEST_F(SessionTest, TheCurrentPositionCoversACommitOfTheSameRoundTrip) {
+  node.storage.stop_saving();
+  const Lsn before = node.storage.log->end();
+  given("UPDATE t SET n = 1 WHERE id = 1");
+  expect({{fmt::format("SELECT pg_current_wal_lsn() > '{}'", before), "t"},
+          {"SELECT tideline_await_lsn(pg_current_wal_insert_lsn())", ""},
+          {"SELECT tideline_await_lsn('F/0')", "22023"},
+          {"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT tideline_await_lsn('0/1')", "25001"}});
+}
+
 TEST_F(SessionTest, HoldsOutputThatDependsOnAnUnsavedCommit) {
   ASSERT_TRUE(session.release_output());
   node.storage.stop_saving();
@@ -371,6 +401,13 @@ TEST_F(Leadership, IsConfirmedForWhatACommitDoesNotProve) {
   deposed = true;
   sql("ROLLBACK; SELECT * FROM t");
   EXPECT_FALSE(sql.session->release_output());
+}
+
+TEST_F(Leadership, IsConfirmedAtTheEndOfProvisionalAnswersOrForAnAdvisoryLock) {
+  confirmations("SET tideline.confirm = 'commit'");
+  EXPECT_EQ(confirmations("BEGIN; UPDATE t SET b = 1; SELECT * FROM t"), 0);
+  EXPECT_EQ(confirmations("ROLLBACK"), 1);
+  EXPECT_EQ(confirmations("BEGIN; UPDATE t SET b = 1; SELECT pg_advisory_lock(1)"), 1);
 }
 
 TEST_F(Leadership, IsConfirmedForEachWriteOfAPaymentThatGoesStepByStep) {

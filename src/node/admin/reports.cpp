@@ -58,6 +58,13 @@ Json backups_of(const NodeStatus& status) {
   return backups;
 }
 
+Json history_of(const NodeStatus& status) {
+  if (!status.readable_from) return {};
+  return {{"from_lsn", status.readable_from->position.to_string()},
+          {"from_time", format_time(status.readable_from->time)},
+          {"short_of_room", status.readable_from->short_of_room}};
+}
+
 Json log_of(const NodeStatus& status) {
   Json holders = Json::array();
   for (const Retention::Need& need : status.log_needs) {
@@ -188,6 +195,7 @@ Json json_of(const NodeStatus& status) {
       {"data_bytes", status.pages.disk_bytes + status.kept_log.disk_bytes},
       {"kept_log_bytes", status.kept_log.disk_bytes},
       {"sessions", status.sessions},
+      {"history", history_of(status)},
       {"log", log_of(status)},
       {"standbys", standbys_of(status)},
       {"slots", slots_of(status)},

@@ -266,6 +266,7 @@ const std::vector<Setting>& settings() {
     // A limit keeps an absent standby from filling the nodes' disks. Off, since its return then depends on
     // the repository. Set it where the disks hold less log than an absence may take.
     {"Memory and disk", "standby_log_limit", size(&C::standby_log_limit, kMiB), "Once a standby is this far behind, the nodes leave its log to the archive, where expiry spares it, and it catches up from there. 0 keeps all of it on the nodes, until writes are refused.", kAtRestart},
+    {"Memory and disk", "history_window", duration(&C::history_window, 0ms), "How long old rows stay readable with `SET tideline.as_of`. Each node needs about as much more disk as the log of that time. The window shrinks while room is short.", kAtRestart},
     {"Memory and disk", "standby_hold_time", duration(&C::standby_hold_time, 0ms), "How long a query on a standby may keep old row versions on the primary. An older one fails with \"snapshot too old\".", kAtRestart},
     {"Memory and disk", "standby_hold_log", size(&C::standby_hold_log, 0), "The same limit as an amount of log, which is about the disk space that such a query can cost each node.", kAtRestart},
     {"Memory and disk", "slot_log_limit", size(&C::slot_log_limit, kMiB), "The most log that a replication slot may keep in the archive. One that falls further behind is lost. No slot keeps log on a node.", kAtRestart},

@@ -98,6 +98,9 @@ struct Config {
   std::uint64_t log_limit = 0;    // 0 is what the disk allows.
   std::uint64_t log_segment = 0;  // Not a setting: simulations fix the size of segments. 0 goes by the rate.
   std::uint64_t standby_log_limit = 0;  // 0 is no limit.
+  // It lets SQL read the past. Off, since at peak each minute takes 20 GB of every node's disk, and deleted
+  // rows stay for that long. Turn it on where the disks have the room: journal/reading-the-past.md.
+  Duration history_window{};
   Duration standby_hold_time = 10min;
   std::uint64_t standby_hold_log = 16 * kGiB;
   std::uint64_t slot_log_limit = 8192 * kGiB;

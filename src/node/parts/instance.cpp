@@ -33,6 +33,7 @@ Instance::Instance(const Config& config, std::unique_ptr<PageCache> cache, Insta
                           [this] { return links_.mends_after_replay() && !cache_->damage_beyond_pages(); })),
       database_(*cache_, {.standby_hold_time = config.standby_hold_time,
                           .standby_hold_bytes = config.standby_hold_log,
+                          .history_window = config.history_window,
                           .admit_write = [this](bool frees_space) { return admit_write(frees_space); }}) {}
 
 Instance::~Instance() { interrupt(); }

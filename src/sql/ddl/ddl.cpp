@@ -40,7 +40,7 @@ std::string run(Runtime& runtime, std::string tag, void (*action)(SchemaChange&,
 void lock_named(SchemaChange& change, const PgQuery__RangeVar& name, int mode) {
   Runtime& runtime = change.runtime;
   for (Oid locked = 0;; change.lock_in_mode(locked, mode)) {
-    const Catalog& catalog = *runtime.latest_catalog();
+    const Catalog& catalog = runtime.mode.in_past() ? runtime.catalog() : *runtime.latest_catalog();
     const RelationName* found = runtime.resolve(catalog, name.schemaname, name.relname);
     if (found != nullptr && found->kind == RelationKind::kView) throw unsupported("LOCK of a view");
     const Table& table = find_table(runtime, catalog, name);
@@ -137,7 +137,9 @@ std::string run_concurrent_ddl(Runtime& runtime, const Node& node, const Transac
 
 void lock_tables(Runtime& runtime, const PgQuery__LockStmt& statement) {
   refuse_other_fields(statement.base, {"relations", "mode"});
-  if (statement.mode != kAccessShare && runtime.in_recovery()) runtime.require_writable("LOCK TABLE");
+  if (statement.mode != kAccessShare && (runtime.in_recovery() || runtime.reads_past()))
+    runtime.require_writable("LOCK TABLE");
+  if (runtime.reads_past()) (void)runtime.take_snapshot();
   SchemaChange::run_giving_way(runtime, [&](SchemaChange& change) {
     for (const Node* name : NODES(statement, relations)) lock_named(change, *name->range_var, statement.mode);
   });

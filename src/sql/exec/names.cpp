@@ -145,7 +145,7 @@ std::optional<std::string> Runtime::name_of_object(TypeId kind, Oid object) cons
 
 void Runtime::take_labels_of(const CatalogPtr& newer) {
   // pg_dump reads pg_enum as of its snapshot, and the rows that it writes must fit that.
-  if (mode.repeatable() && mode.read_only) return;
+  if (mode.repeatable() && is_read_only()) return;
   if (newer->types == (frame_->label_catalogs_.empty() ? catalog() : *frame_->label_catalogs_.back()).types)
     return;
   frame_->newer_labels_ = frame_->label_catalogs_.emplace_back(newer).get();

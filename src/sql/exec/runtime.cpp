@@ -7,6 +7,7 @@
 #include "sql/exec/execution.h"
 #include "sql/exec/statement_runner.h"
 #include "sql/exec/subquery.h"
+#include "sql/moment.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -20,6 +21,14 @@ bool inherits_same_defaults(const Table& table, const Catalog& one, const Catalo
            one.types.at(column.domain)->default_value.text ==
                other.types.at(column.domain)->default_value.text;
   });
+}
+
+Privileges granted_to(const StoredRole& user, const Object& object) {
+  Privileges held = 0;
+  for (const Oid grantee : {user.oid, kEveryRole}) {
+    if (const auto grant = object.grants.find(grantee); grant != object.grants.end()) held |= grant->second;
+  }
+  return held;
 }
 
 SqlError changed_definition(const Object& object) {
@@ -94,7 +103,22 @@ void Runtime::refresh(CatalogView& view, const txn::Snapshot& snapshot) {
   }
 }
 
+void Runtime::go_back() {
+  const std::string& moment = settings.effects().as_of;
+  if (mode.has_queried || transaction.has_written()) {
+    throw SqlError(sqlstate::kActiveTransaction,
+                   "tideline.as_of has changed since the first query of this transaction")
+        .with_hint("A transaction sees one moment. End it, and then set another.");
+  }
+  if (const Result<> went = transaction.go_back_to(parse_moment(moment)); !went)
+    must(Result<>(fail(went.error().context(fmt::format("cannot read as of \"{}\"", moment)))));
+  mode.isolation = IsolationLevel::kRepeatableRead;
+  mode.as_of = moment;
+}
+
 txn::Snapshot Runtime::take_snapshot() {
+  if (settings.effects().as_of != mode.as_of) [[unlikely]]
+    go_back();
   txn::Snapshot snapshot = frame_->fixed_snapshot_ ? transaction.share(transaction, frame_->fixed_snapshot_)
                                                    : must(transaction.snapshot());
   mode.has_queried = true;
@@ -185,10 +209,10 @@ bool Runtime::may(const Catalog& in, const Object& object, Privileges any_of) co
   Privileges held = user.reads_all ? privilege::kSelect : 0;
   if (user.writes_all) held |= privilege::kInsert | privilege::kUpdate | privilege::kDelete;
   if (now == nullptr) return (held & any_of) != 0;
-  for (const Oid grantee : {user.oid, kEveryRole}) {
-    if (const auto grant = now->grants.find(grantee); grant != now->grants.end()) held |= grant->second;
-  }
-  return (held & any_of) != 0;
+  Privileges granted = granted_to(user, *now);
+  // A grant does not reach back to rows, columns or a view's text that were removed before it.
+  if (mode.in_past() && object.owner != user.oid) granted &= granted_to(user, object);
+  return ((held | granted) & any_of) != 0;
 }
 
 void Runtime::require(const Catalog& in, const Object& table, Privileges any_of) const {
@@ -208,11 +232,12 @@ void Runtime::require_unused(const Table& table, std::string_view action) const 
 }
 
 void Runtime::require_writable(std::string_view action) const {
-  if (!mode.read_only) [[likely]]
+  if (!is_read_only()) [[likely]]
     return;
   throw SqlError(sqlstate::kReadOnlyTransaction, "cannot execute {} in a read-only transaction", action)
-      .with_hint(services.database.writable() ? ""
-                                              : "This node is a standby. Connect to the primary to write.");
+      .with_hint(reads_past() ? "RESET tideline.as_of, and begin a new transaction to write."
+                 : services.database.writable() ? ""
+                                                : "This node is a standby. Connect to the primary to write.");
 }
 
 void Runtime::check_interrupts() {
@@ -336,7 +361,7 @@ void Runtime::forget_sequence_values() {
 std::optional<Settings::Shown> Runtime::show(std::string_view name) const {
   const std::string key = lowercase(name);
   if (key == "transaction_isolation") return {{key, std::string(name_of(mode.isolation))}};
-  if (key == "transaction_read_only") return {{key, mode.read_only ? "on" : "off"}};
+  if (key == "transaction_read_only") return {{key, is_read_only() ? "on" : "off"}};
   if (key == "transaction_deferrable") return {{key, mode.deferrable ? "on" : "off"}};
   return settings.show(key);
 }

@@ -50,8 +50,10 @@ struct TransactionMode {
   // Under REPEATABLE READ, an index that the transaction built holds rows newer than its snapshot.
   bool built_index = false;
   std::vector<TreeId> newer_tables;  // Likewise those that it rewrote, if they had changed since.
+  std::string as_of;                 // The moment that it has gone back to, if any.
 
   [[nodiscard]] bool repeatable() const { return isolation == IsolationLevel::kRepeatableRead; }
+  [[nodiscard]] bool in_past() const { return !as_of.empty(); }
 };
 
 class Runtime final : public Environment {
@@ -150,6 +152,9 @@ class Runtime final : public Environment {
   // Throws 55006 if the session has a cursor or queued events on it.
   void require_unused(const Table& table, std::string_view action) const;
   void require_writable(std::string_view action) const;
+  [[nodiscard]] bool is_read_only() const { return mode.read_only || reads_past(); }
+  // Or will, from its first query on.
+  [[nodiscard]] bool reads_past() const { return mode.in_past() || !settings.effects().as_of.empty(); }
 
   [[nodiscard]] bool may_in_schema(const Catalog& in, Oid schema, Privileges any_of) const;
 
@@ -233,6 +238,7 @@ class Runtime final : public Environment {
 
  private:
   void enter(StatementFrame& inner);
+  void go_back();
   [[nodiscard]] std::optional<Oid> parse_routine_name(TypeId kind, std::string_view text) const;
   [[nodiscard]] std::optional<std::string> routine_name(TypeId kind, Oid oid) const;
   [[nodiscard]] bool is_current(const CatalogView& view, std::uint64_t version) const;

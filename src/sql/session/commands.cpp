@@ -141,7 +141,7 @@ std::unique_ptr<Plan> Commands::plan_to_describe(Prepared& prepared, Locks locks
 void Commands::check_description(Prepared& prepared) {
   // Describing is no query, and must not settle the transaction's snapshot. Bind checks in any case.
   const bool has_queried = runtime_.mode.has_queried;
-  if (runtime_.mode.repeatable() && !has_queried) return;
+  if ((runtime_.mode.repeatable() || runtime_.reads_past()) && !has_queried) return;
   (void)runtime_.take_snapshot();
   runtime_.mode.has_queried = has_queried;
   if (!prepared.was_described_as_for(runtime_)) prepared.keep_plan(prepared.plan(runtime_));

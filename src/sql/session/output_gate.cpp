@@ -14,6 +14,7 @@ constexpr int kWaitsPerSample = 16;
 
 void OutputGate::transaction_ended(bool logged_commit) {
   has_just_committed_ = logged_commit;
+  holds_an_end_ = true;
   if (!logged_commit) return;
   (void)runtime_.transaction.take_look();
   runtime_.claims_leadership = false;
@@ -34,6 +35,12 @@ Result<> OutputGate::wait_until(const Watermark& mark) const {
     TRY(runtime_.transaction.check_interrupt());
   }
   return {};
+}
+
+// Not while the output also reports an earlier transaction, or an advisory lock.
+bool OutputGate::answers_provisionally() const {
+  return runtime_.settings.effects().confirms_at_commit && runtime_.transaction.has_written() &&
+         !holds_an_end_ && !runtime_.claims_leadership;
 }
 
 void OutputGate::ask() {
@@ -80,10 +87,12 @@ Result<> OutputGate::wait_for_proof() {
 Outcome<> OutputGate::release() {
   stepwise_ = true;
   released_a_read_ = commits_held_ == 0 && !runtime_.transaction.has_written();
+  if (answers_provisionally()) return {};
   awaited_.store(runtime_.transaction.dependency(), std::memory_order_relaxed);
   const Result<> released = wait_for_proof();
   awaited_.store(Lsn::max(), std::memory_order_relaxed);
   if (!released) return std::unexpected(explain(released.error()));
+  holds_an_end_ = false;
   if (const std::uint64_t commits = std::exchange(commits_held_, 0); commits > 0 && commit_times_ != nullptr)
     commit_times_->add(now() - first_commit_at_, commits);
   return {};

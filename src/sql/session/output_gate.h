@@ -17,6 +17,8 @@ namespace tideline::sql {
 // G2. If it has looked at a primary's state, a sync standby has confirmed, after the request came, that this
 //     is still the primary. A saved commit proves the same.
 // G3. For news of an advisory lock, the confirmation was asked for after the grant.
+//
+// Under tideline.confirm = 'commit', an open transaction that has written owes G1 and G2 only at its end.
 class OutputGate {
  public:
   OutputGate(Runtime& runtime, const EngineOptions& options, std::stop_token killed)
@@ -47,6 +49,7 @@ class OutputGate {
   };
 
   [[nodiscard]] bool can_be_deposed() const { return leadership_.ask && !runtime_.in_recovery(); }
+  [[nodiscard]] bool answers_provisionally() const;
   void ask();
   [[nodiscard]] Result<> wait_until(const Watermark& mark) const;
   [[nodiscard]] Result<> wait_until_confirmed();
@@ -60,6 +63,7 @@ class OutputGate {
   std::uint64_t commits_held_ = 0;
   Instant first_commit_at_;
   bool has_just_committed_ = false;
+  bool holds_an_end_ = false;  // A transaction has ended since the last release.
   bool stepwise_ = false;
   bool released_a_read_ = false;
   std::atomic<Lsn> awaited_ = Lsn::max();  // While an answer is held.

@@ -215,6 +215,9 @@ const ListedRelation* relation_with_oid(const Catalog& catalog, Oid oid) {
 }
 
 txn::SequenceState read_sequence(Runtime& runtime, const Sequence& seen) {
+  if (runtime.mode.in_past())
+    throw unsupported("reading a sequence under tideline.as_of")
+        .with_detail("A sequence keeps no old values.");
   must(runtime.transaction.lock_table(seen.oid, txn::LockMode::kRead));
   // As its values ignore snapshots, so must the choice of its tree. Once dropped, it is kept for older ones.
   const CatalogPtr latest = runtime.latest_catalog();

@@ -77,7 +77,8 @@ Value saved_on_primary(const Call& call) {
     throw SqlError(sqlstate::kNotInPrerequisiteState, "recovery is in progress")
         .with_hint("On a standby, use pg_last_wal_replay_lsn().");
   }
-  return position_value(cache_of(runtime).log().saved().get());
+  // A commit that came in the same round trip may not be saved yet, but will be when the answer leaves.
+  return position_value(std::max(cache_of(runtime).log().saved().get(), runtime.transaction.dependency()));
 }
 
 Value position_on_standby(const Call& call) {
@@ -86,6 +87,23 @@ Value position_on_standby(const Call& call) {
   const PageCache& cache = cache_of(runtime);
   return position_value(function_name(call.expr).contains("replay") ? cache.applied()
                                                                     : cache.log().flushed().get());
+}
+
+Value await_position(const Call& call) {
+  Runtime& runtime = call.environment().session();
+  if (runtime.mode.repeatable()) {
+    throw SqlError(sqlstate::kActiveTransaction,
+                   "this transaction's snapshot would not show what it waits for")
+        .with_hint("Wait before BEGIN.");
+  }
+  const Lsn position = position_in(call[0]);
+  for (Duration pause = 50us; cache_of(runtime).applied() < position;
+       pause = std::min<Duration>(2 * pause, 1ms)) {
+    if (!runtime.in_recovery() && cache_of(runtime).applied() < position)
+      throw SqlError(sqlstate::kInvalidParameterValue, "{} is past the end of the primary's log", position);
+    runtime.sleep(pause);
+  }
+  return Value::bytes({});
 }
 
 Value distance(const Call& call) {
@@ -148,10 +166,12 @@ void add_slot_functions(FunctionTable& table) {
       .named(names);
   add_slot_function(table, "pg_replication_slot_advance", {kName, kLsn}, advance_slot, "end_lsn");
   table.add("pg_drop_replication_slot", {kName}, kVoid, drop_slot).with_effect();
-  for (const std::string_view name : {"pg_current_wal_lsn", "pg_current_wal_flush_lsn"})
+  for (const std::string_view name :
+       {"pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_current_wal_insert_lsn"})
     table.add(name, {}, kLsn, saved_on_primary).changing();
   for (const std::string_view name : {"pg_last_wal_receive_lsn", "pg_last_wal_replay_lsn"})
     table.add(name, {}, kLsn, position_on_standby).changing();
+  table.add("tideline_await_lsn", {kLsn}, kVoid, await_position).with_effect();
   for (const std::string_view name : {"pg_wal_lsn_diff", "-"})
     table.add(name, {kLsn, kLsn}, kNumeric, distance);
   for (const std::string_view name : {"+", "-"}) table.refuse(name, {kLsn, kNumeric});

@@ -1,0 +1,54 @@
+// On a primary: lists the log's commits in the chronicle, and holds clean-up back for those of the window.
+#pragma once
+
+#include <atomic>
+
+#include "runtime/sync.h"
+#include "runtime/task.h"
+#include "txn/chronicle.h"
+#include "txn/moment.h"
+#include "txn/transaction.h"
+
+namespace tideline::txn {
+
+struct Primary;
+
+// It reads the log behind the writers, so a commit does no work for it. Thread-safe.
+class HistoryWindow {
+ public:
+  HistoryWindow(Database::Parts& database, Primary& primary);
+
+  // Lists all commits so far, and forgets those that have left the window.
+  [[nodiscard]] Result<> run_round();
+  // Clean-up must stay behind this.
+  [[nodiscard]] Lsn hold() const;
+  [[nodiscard]] std::optional<HistoryStart> start() const;
+
+ private:
+  void run_in_background(const std::stop_token& stop);
+  [[nodiscard]] bool is_off() const;
+  [[nodiscard]] std::uint64_t affordable_bytes() const;
+  Result<> list_new_commits() REQUIRES(mutex_);
+  Result<> extend(Stretch open, const Snapshot::View& present) REQUIRES(mutex_);
+  Result<> close(Stretch stretch, std::span<const ListedCommit> commits, const Snapshot::View& present)
+      REQUIRES(mutex_);
+  Result<> forget_old_stretches() REQUIRES(mutex_);
+
+  Database::Parts& database_;
+  Primary& primary_;
+  const Chronicle chronicle_;
+  std::atomic<Lsn> oldest_base_{};  // Zero holds all, until the chronicle has been read.
+  std::atomic<Lsn> read_to_{};      // The open stretch has no commit before this.
+
+  Mutex mutex_;
+  std::optional<Stretch> open_ GUARDED_BY(mutex_);  // As stored. Empty until that is known.
+  Lsn whole_from_ GUARDED_BY(mutex_);               // No later stretch follows a gap.
+  WallTime short_until_ GUARDED_BY(mutex_);
+
+  mutable Mutex start_mutex_;  // So that a report never waits for a round.
+  std::optional<HistoryStart> start_ GUARDED_BY(start_mutex_);
+
+  Task thread_;
+};
+
+}  // namespace tideline::txn
