@@ -17,6 +17,7 @@ void add_repair_commands(Command program);   // rewind, resync, discarded
 void add_member_commands(Command program);   // node ...
 void add_log_command(Command program);
 void add_rollback_command(Command program);
+void add_salvage_command(Command program);
 void add_certificate_commands(Command program);
 void add_session_commands(Command program);
 void add_settings_commands(Command program);

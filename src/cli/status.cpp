@@ -30,21 +30,6 @@ std::string conninfo_value(const std::string& text) {
   return quoted + "'";
 }
 
-std::string conninfo(const Config& config, std::span<const NodeView> nodes) {
-  std::vector<std::string> hosts;
-  std::vector<std::uint16_t> ports;
-  for (const NodeView& node : nodes) {
-    hosts.push_back(node.member.client.host);
-    ports.push_back(node.member.client.port);
-  }
-  std::string text = fmt::format(
-      "host={} port={} user={} dbname={}", conninfo_value(fmt::format("{}", fmt::join(hosts, ","))),
-      fmt::join(ports, ","), conninfo_value(config.superuser), conninfo_value(config.database));
-  if (!config.passfile.empty()) text += " passfile=" + conninfo_value(config.passfile);
-  if (config.uses_tls()) text += " sslmode=verify-full sslrootcert=" + conninfo_value(config.tls.authority);
-  return text;
-}
-
 Json node_report(const ShardLink& link, const Survey& survey, const NodeView& node) {
   Json report = node.answers() ? node.status : Json{{"state", node.state()}, {"reason", node.silence}};
   for (const char* inner : {"record", "timelines", "standbys", "slots"}) report.erase(inner);
@@ -314,6 +299,21 @@ Result<> status(const Flags& flags) {
 }
 
 }  // namespace
+
+std::string conninfo(const Config& config, std::span<const NodeView> nodes) {
+  std::vector<std::string> hosts;
+  std::vector<std::uint16_t> ports;
+  for (const NodeView& node : nodes) {
+    hosts.push_back(node.member.client.host);
+    ports.push_back(node.member.client.port);
+  }
+  std::string text = fmt::format(
+      "host={} port={} user={} dbname={}", conninfo_value(fmt::format("{}", fmt::join(hosts, ","))),
+      fmt::join(ports, ","), conninfo_value(config.superuser), conninfo_value(config.database));
+  if (!config.passfile.empty()) text += " passfile=" + conninfo_value(config.passfile);
+  if (config.uses_tls()) text += " sslmode=verify-full sslrootcert=" + conninfo_value(config.tls.authority);
+  return text;
+}
 
 Json status_report(const ShardLink& link, const Survey& survey) {
   Json report = shard_report(link, survey);

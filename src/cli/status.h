@@ -7,6 +7,9 @@
 
 namespace tideline::cli {
 
+// For the superuser, in libpq's form.
+[[nodiscard]] std::string conninfo(const Config& config, std::span<const NodeView> nodes);
+
 // Also looks into the repository, briefly. docs/operations.md describes the fields.
 [[nodiscard]] Json status_report(const ShardLink& link, const Survey& survey);
 // What an operator should act on, each with its next step.

@@ -21,6 +21,8 @@ std::optional<std::int64_t> time_in_zone(std::string_view text, std::string_view
 }  // namespace
 
 txn::Moment parse_moment(std::string_view text) {
+  if (constexpr std::string_view kName = "name "; text.starts_with(kName))
+    return std::string(text.substr(kName.size()));
   if (const Result<Lsn> position = Lsn::parse(text)) return *position;
   const bool starts_with_year = text.size() > 4 && std::ranges::all_of(text.substr(0, 4), is_digit);
   const std::optional<std::int64_t> time = starts_with_year ? time_in_zone(text, "0") : std::nullopt;

@@ -7,7 +7,8 @@
 
 namespace tideline::sql {
 
-// What is neither a position nor a time is a name. Throws 22023 for a time without its zone.
+// What follows "name ", or is neither a position nor a time, is a name. Throws 22023 for a time without its
+// zone.
 [[nodiscard]] txn::Moment parse_moment(std::string_view text);
 
 }  // namespace tideline::sql

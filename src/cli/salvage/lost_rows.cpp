@@ -1,0 +1,246 @@
+#include "cli/salvage/lost_rows.h"
+
+#include <fmt/ranges.h>
+
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "cli/output.h"
+#include "cli/salvage/past_table.h"
+
+namespace tideline::cli {
+namespace {
+
+constexpr std::size_t kKeysAtOnce = 5000;
+
+std::string names_of(const std::vector<PastTable::Column>& columns) {
+  return fmt::format("{}", fmt::join(columns | std::views::transform(&PastTable::Column::name), ", "));
+}
+
+// A relation `k` with these keys in its columns k0, k1 and so on.
+std::string listed(const TextRows& keys, std::size_t width) {
+  TextRow arrays;
+  TextRow names;
+  for (std::size_t part = 0; part < width; ++part) {
+    std::string array;
+    for (const TextRow& key : keys) {
+      array += array.empty() ? "{\"" : ",\"";
+      for (const char letter : key[part]) {
+        if (letter == '"' || letter == '\\') array += '\\';
+        array += letter;
+      }
+      array += '"';
+    }
+    arrays.push_back(sql_literal(array + '}') + "::text[]");
+    names.push_back(fmt::format("k{}", part));
+  }
+  return fmt::format("unnest({}) AS k({})", fmt::join(arrays, ", "), fmt::join(names, ", "));
+}
+
+std::string has_listed_key(std::string_view alias, const std::vector<PastTable::Column>& key) {
+  TextRow parts;
+  for (const PastTable::Column& column : key)
+    parts.push_back(fmt::format("{}.{} = k.k{}::{}", alias, column.name, parts.size(), column.type));
+  return fmt::format("{}", fmt::join(parts, " AND "));
+}
+
+class LostRows {
+ public:
+  LostRows(SqlConnection& past, SqlConnection& present, std::string schema)
+      : past_(past), present_(present), schema_(std::move(schema)) {}
+
+  Result<Salvage> search(const std::string& oid, const std::string& condition) {
+    Place& first = *TRY(place_of(oid));
+    const std::string rows = fmt::format("{} t WHERE ({}\n)", first.table.name, condition);
+    if (first.table.key.empty()) {
+      TRY(take_all(first, rows));
+    } else {
+      pending_.push_back({&first, rows});
+    }
+    while (!pending_.empty()) TRY(step());
+
+    Salvage found{.keyless = {keyless_.begin(), keyless_.end()}};
+    list_parents_first(first, found.tables);
+    for (const Place& place : std::views::values(places_)) {
+      if (place.unlinked.rows > 0) found.tables.push_back(with_update(place));
+    }
+    return found;
+  }
+
+ private:
+  struct Place {
+    PastTable table;
+    std::string name_now;  // Empty if it was dropped.
+    SalvagedTable lost;
+    SalvagedTable unlinked;
+    std::set<std::string> links;  // Columns by which its unlinked rows referred to lost ones.
+    bool listed = false;
+  };
+  // Rows of the past that may be lost.
+  struct Suspects {
+    Place* place;
+    std::string from;  // It calls them `t`.
+    TextRow links;
+    bool has_cursor = false;
+  };
+
+  Result<Place*> place_of(const std::string& oid) {
+    if (const auto known = places_.find(oid); known != places_.end()) return &known->second;
+    Place& place = places_[oid];
+    place.table = TRY(PastTable::read(past_, oid));
+    place.lost.name = place.unlinked.name = place.table.name;
+    place.unlinked.unlinked = true;
+    // It may have been made again, or renamed.
+    place.name_now = TRY(present_.run(
+        fmt::format("SELECT coalesce(to_regclass({}), (SELECT oid::regclass FROM pg_class WHERE oid = {}))",
+                    sql_literal(place.table.name), oid)))[0][0];
+    return &place;
+  }
+
+  Result<> take_all(Place& place, const std::string& rows) {
+    if (!place.name_now.empty() &&
+        !TRY(present_.run("SELECT 1 FROM " + place.name_now + " LIMIT 1")).empty()) {
+      return fail(ErrorCode::kUnsupported,
+                  "{} has no primary key that would tell which rows are lost; see docs/undo.md",
+                  place.table.name);
+    }
+    return store(place, place.lost, rows);
+  }
+
+  // The newest suspects come first, so few lists of keys are held at once.
+  Result<> step() {
+    Suspects& suspects = pending_.back();
+    Place& place = *suspects.place;
+    const TextRow links = suspects.links;
+    const std::string cursor = fmt::format("suspects{}", pending_.size());
+    if (!std::exchange(suspects.has_cursor, true)) {
+      TRY(past_.run(
+          fmt::format("DECLARE {} CURSOR FOR SELECT t.{} FROM {}", cursor,
+                      fmt::join(place.table.key | std::views::transform(&PastTable::Column::name), ", t."),
+                      suspects.from)));
+    }
+    const TextRows keys = TRY(past_.run(fmt::format("FETCH {} FROM {}", kKeysAtOnce, cursor)));
+    if (keys.size() < kKeysAtOnce) {
+      TRY(past_.run("CLOSE " + cursor));
+      pending_.pop_back();
+    }
+    progress_.show("Copying lost rows", past_.bytes_copied(), 0);
+
+    const TextRows gone = TRY(absent_from(place.name_now, place, keys));
+    if (!links.empty() && gone.size() < keys.size()) {
+      const std::set<TextRow> not_there(gone.begin(), gone.end());
+      TextRows there = keys;
+      std::erase_if(there, [&](const TextRow& key) { return not_there.contains(key); });
+      place.links.insert(links.begin(), links.end());
+      TRY(store_new(place, place.unlinked, there));
+    }
+    return suspect_referrers(place.table, TRY(store_new(place, place.lost, gone)));
+  }
+
+  Result<TextRows> absent_from(const std::string& table_now, const Place& place, const TextRows& keys) {
+    if (table_now.empty() || keys.empty()) return keys;
+    const auto& key = place.table.key;
+    return present_.run(fmt::format("SELECT * FROM {} WHERE (SELECT 1 FROM {} t WHERE {} LIMIT 1) IS NULL",
+                                    listed(keys, key.size()), table_now, has_listed_key("t", key)));
+  }
+
+  static std::string rows_of(const PastTable& table, std::string_view alias, const TextRows& keys) {
+    return fmt::format("{} JOIN {} {} ON {}", listed(keys, table.key.size()), table.name, alias,
+                       has_listed_key(alias, table.key));
+  }
+
+  // Gives the keys that were new. A row can refer to several lost ones.
+  Result<TextRows> store_new(const Place& place, SalvagedTable& into, const TextRows& keys) {
+    TextRows fresh = TRY(absent_from(into.stored_in, place, keys));
+    if (!fresh.empty()) TRY(store(place, into, rows_of(place.table, "t", fresh)));
+    return fresh;
+  }
+
+  Result<> store(const Place& place, SalvagedTable& into, const std::string& rows) {
+    if (into.stored_in.empty())
+      into.stored_in =
+          TRY(create_like(place.table, (into.unlinked ? "unlinked_" : "") + place.table.flat_name));
+    into.rows += TRY(past_.copy("SELECT t.* FROM " + rows, present_, into.stored_in));
+    return {};
+  }
+
+  Result<std::string> create_like(const PastTable& table, const std::string& name) {
+    const std::string created =
+        schema_ + '.' + TRY(present_.run("SELECT quote_ident(" + sql_literal(name) + ')'))[0][0];
+    TextRow parts;
+    for (const PastTable::Column& column : table.columns) {
+      const bool dropped =
+          TRY(present_.run("SELECT to_regtype(" + sql_literal(column.type) + ')'))[0][0].empty();
+      parts.push_back(column.name + ' ' + (dropped ? "text" : column.type));
+    }
+    if (!table.key.empty()) parts.push_back(fmt::format("PRIMARY KEY ({})", names_of(table.key)));
+    TRY(present_.run(fmt::format("CREATE TABLE {} ({})", created, fmt::join(parts, ", "))));
+    return created;
+  }
+
+  Result<> suspect_referrers(const PastTable& table, const TextRows& lost) {
+    if (lost.empty()) return {};
+    const auto first_new = std::ssize(pending_);
+    for (const auto& [oid, columns, referred] : table.referrers) {
+      Place& place = *TRY(place_of(oid));
+      const std::string from =
+          fmt::format("{} JOIN {} t ON (t.{}) = (p.{})", rows_of(table, "p", lost), place.table.name,
+                      fmt::join(columns, ", t."), fmt::join(referred, ", p."));
+      if (!place.table.key.empty()) {
+        // A chain within one table comes last, or each of its links would leave the others waiting.
+        pending_.insert(&place.table == &table ? pending_.begin() + first_new : pending_.end(),
+                        {&place, from, columns});
+      } else if (!keyless_.contains(place.table.name) &&
+                 !TRY(past_.run("SELECT 1 FROM " + from + " LIMIT 1")).empty()) {
+        keyless_.insert(place.table.name);
+      }
+    }
+    return {};
+  }
+
+  void list_parents_first(Place& place, std::vector<SalvagedTable>& tables) {
+    if (std::exchange(place.listed, true) || place.lost.rows == 0) return;
+    for (const PastTable::Referrer& referrer : place.table.referrers) {
+      if (places_.contains(referrer.table)) list_parents_first(places_.at(referrer.table), tables);
+    }
+    std::vector<PastTable::Column> columns = place.table.columns;
+    std::erase_if(columns, [](const PastTable::Column& column) { return column.generated; });
+    place.lost.put_back = fmt::format("INSERT INTO {0} ({1}) OVERRIDING SYSTEM VALUE SELECT {1} FROM {2};",
+                                      place.name_now.empty() ? place.table.name : place.name_now,
+                                      names_of(columns), place.lost.stored_in);
+    tables.insert(tables.begin(), place.lost);
+  }
+
+  static SalvagedTable with_update(const Place& place) {
+    TextRow assignments;
+    for (const std::string& column : place.links) assignments.push_back(fmt::format("{0} = u.{0}", column));
+    TextRow same_key;
+    for (const PastTable::Column& column : place.table.key)
+      same_key.push_back(fmt::format("t.{0} = u.{0}", column.name));
+    SalvagedTable table = place.unlinked;
+    table.put_back = fmt::format("UPDATE {} t SET {} FROM {} u WHERE {};", place.name_now,
+                                 fmt::join(assignments, ", "), table.stored_in, fmt::join(same_key, " AND "));
+    return table;
+  }
+
+  SqlConnection& past_;
+  SqlConnection& present_;
+  const std::string schema_;
+  std::map<std::string, Place> places_;  // By OID.
+  std::vector<Suspects> pending_;
+  std::set<std::string> keyless_;
+  ProgressLine progress_;
+};
+
+}  // namespace
+
+Result<Salvage> copy_lost_rows(SqlConnection& past, SqlConnection& present, const LossSearch& search) {
+  const std::string oid = TRY(past.run("SELECT to_regclass(" + sql_literal(search.table) + ")::oid"))[0][0];
+  if (oid.empty()) return fail(ErrorCode::kNotFound, "there was no table {} at that moment", search.table);
+  const std::string schema = TRY(present.run("SELECT quote_ident(" + sql_literal(search.schema) + ')'))[0][0];
+  TRY(present.run("CREATE SCHEMA " + schema));
+  return LostRows(past, present, schema).search(oid, search.condition.empty() ? "true" : search.condition);
+}
+
+}  // namespace tideline::cli

@@ -1,0 +1,49 @@
+#include "cli/salvage/past_table.h"
+
+namespace tideline::cli {
+namespace {
+
+// `rest` ends a query of pg_attribute, which it knows as `a`.
+Result<std::vector<PastTable::Column>> read_columns(SqlConnection& past, const std::string& rest) {
+  std::vector<PastTable::Column> columns;
+  for (const TextRow& row : TRY(past.run("SELECT quote_ident(attname), format_type(atttypid, atttypmod), "
+                                         "attgenerated FROM pg_attribute a " +
+                                         rest)))
+    columns.push_back({row[0], row[1], !row[2].empty()});
+  return columns;
+}
+
+}  // namespace
+
+Result<PastTable> PastTable::read(SqlConnection& past, const std::string& oid) {
+  const TextRows names = TRY(past.run(fmt::format(
+      R"(SELECT c.oid::regclass, CASE nspname WHEN 'public' THEN '' ELSE nspname || '_' END || relname
+         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+         WHERE c.oid = {} AND relkind IN ('r', 'p'))",
+      oid)));
+  if (names.empty()) return fail(ErrorCode::kInvalid, "that is not a table");
+  PastTable table{names[0][0], names[0][1]};
+  table.columns = TRY(read_columns(
+      past, fmt::format("WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped ORDER BY attnum", oid)));
+  table.key = TRY(
+      read_columns(past, fmt::format(R"(JOIN pg_constraint ON conrelid = attrelid AND attnum = ANY (conkey)
+                           WHERE attrelid = {} AND contype = 'p' ORDER BY array_position(conkey, attnum))",
+                                     oid)));
+  const TextRows links = TRY(past.run(fmt::format(
+      R"(SELECT place, conrelid, quote_ident(own.attname), quote_ident(referred.attname)
+         FROM pg_constraint c CROSS JOIN generate_series(1, 32) AS place
+         JOIN pg_attribute own ON own.attrelid = conrelid AND own.attnum = conkey[place]
+         JOIN pg_attribute referred ON referred.attrelid = confrelid AND referred.attnum = confkey[place]
+         WHERE contype = 'f' AND confrelid = {0}
+           AND NOT EXISTS (SELECT FROM pg_constraint WHERE oid = c.conparentid AND confrelid = {0})
+         ORDER BY c.oid, place)",
+      oid)));
+  for (const TextRow& link : links) {
+    if (link[0] == "1") table.referrers.push_back({link[1]});
+    table.referrers.back().columns.push_back(link[2]);
+    table.referrers.back().referred.push_back(link[3]);
+  }
+  return table;
+}
+
+}  // namespace tideline::cli

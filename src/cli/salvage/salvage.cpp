@@ -1,0 +1,130 @@
+// `tideline salvage`: a table's lost rows, from the history window or else from the repository.
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/salvage/lost_rows.h"
+#include "cli/salvage/passing_copy.h"
+#include "cli/status.h"
+
+namespace tideline::cli {
+namespace {
+
+struct SalvageFlags {
+  ShardChoice shard;
+  TargetFlags target;
+  LossSearch search{.schema = "salvaged"};
+  std::string work_dir = "/var/tmp";
+  std::uint64_t port = 6900;
+  bool json = false;
+};
+
+// A target, as tideline.as_of and as `cluster up` take it.
+struct Spellings {
+  std::string as_of;  // Empty if only the repository can show it.
+  std::vector<std::string> options;
+};
+
+Result<Spellings> spell(const TargetFlags& target) {
+  Spellings spelt;
+  const auto add = [&](std::string_view option, const std::string& value, const std::string& as_of) {
+    spelt.options.push_back(fmt::format("{}={}", option, value));
+    spelt.as_of = as_of;
+  };
+  if (target.lsn) add("--to-lsn", target.lsn->to_string(), target.lsn->to_string());
+  if (target.time) add("--to-time", format_time(*target.time), format_time(*target.time));
+  if (const std::optional<Lsn> commit = target.before_commit)
+    add("--before-commit", commit->to_string(), Lsn(commit->bytes_since(Lsn(1))).to_string());
+  if (!target.name.empty()) add("--to-name", target.name, "name " + target.name);
+  if (spelt.options.size() != 1)
+    return fail(ErrorCode::kInvalid, "give one of --before-commit, --to-time, --to-name and --to-lsn");
+  if (!target.backup.empty()) add("--backup", target.backup, "");
+  if (!target.timeline.empty()) add("--timeline", target.timeline, "");
+  return spelt;
+}
+
+// Nothing if the history window does not hold the moment.
+Result<std::optional<SqlConnection>> open_past(const std::string& primary, const std::string& as_of) {
+  if (as_of.empty()) return std::nullopt;
+  SqlConnection past = TRY(SqlConnection::open(primary));
+  const auto entered = past.run("BEGIN; SET tideline.as_of = " + sql_literal(as_of) + "; SELECT 1");
+  if (entered) return past;
+  if (entered.error().code != ErrorCode::kInvalid) return fail(entered.error());
+  note(fmt::format("The primary {}.", printable(entered.error().message)));
+  return std::nullopt;
+}
+
+void print_for_programs(const Salvage& found, bool from_copy) {
+  Json tables = Json::array();
+  for (const SalvagedTable& table : found.tables) {
+    tables.push_back({{"table", table.name},
+                      {"stored_in", table.stored_in},
+                      {"rows", table.rows},
+                      {"kind", table.unlinked ? "unlinked" : "lost"},
+                      {"put_back", table.put_back}});
+  }
+  print_json({{"source", from_copy ? "repository" : "history"},
+              {"tables", tables},
+              {"not_searched", found.keyless}});
+}
+
+void print_for_people(const Salvage& found) {
+  if (found.tables.empty()) return fmt::print("No row of that moment is missing, so nothing was created.\n");
+  Table listing({"TABLE", "ROWS", "THAT ARE", "STORED IN"});
+  std::string statements;
+  for (const SalvagedTable& table : found.tables) {
+    listing.add({printable(table.name), std::to_string(table.rows), table.unlinked ? "unlinked" : "lost",
+                 printable(table.stored_in)});
+    statements += fmt::format("  {}\n", printable(table.put_back));
+  }
+  fmt::print(
+      "{}\nLook them over. Then put them back, which fires the tables' triggers:\n\n  BEGIN;\n{}  COMMIT;\n",
+      listing.to_string(), statements);
+  for (const std::string& table : found.keyless)
+    fmt::print("\n! {} referred to lost rows too, but has no primary key, and was not searched.\n",
+               printable(table));
+}
+
+Result<> salvage(const SalvageFlags& flags) {
+  const Spellings target = TRY(spell(flags.target));
+  const ShardLink link = TRY(ShardLink::open(flags.shard));
+  const Survey survey = link.survey();
+  const std::string primary = conninfo(link.config(), {TRY(survey.require_primary()), 1});
+  SqlConnection present = TRY(SqlConnection::open(primary));
+  const std::string& schema = flags.search.schema;
+  if (!TRY(present.run("SELECT 1 FROM pg_namespace WHERE nspname = " + sql_literal(schema))).empty())
+    return fail(ErrorCode::kExists, "the schema {} exists; drop it, or name another with --into", schema);
+
+  std::optional<PassingCopy> copy;
+  std::optional<SqlConnection> past = TRY(open_past(primary, target.as_of));
+  if (!past) {
+    past = TRY(SqlConnection::open(
+        TRY(copy.emplace(flags.work_dir).start(link.config(), target.options, flags.port))));
+    TRY(past->run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"));
+  }
+  TRY(present.run("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE; SET tideline.confirm = 'commit'"));
+  const Salvage found = TRY(copy_lost_rows(*past, present, flags.search));
+  TRY(present.run(found.tables.empty() ? "ROLLBACK" : "COMMIT"));
+  flags.json ? print_for_programs(found, copy.has_value()) : print_for_people(found);
+  return {};
+}
+
+}  // namespace
+
+void add_salvage_command(Command program) {
+  auto& flags = program.flags<SalvageFlags>();
+  Command command =
+      program.add("salvage", "Put a table's lost rows, and those of its cascades, into a new schema",
+                  {"tideline salvage accounts --before-commit 0/1A2B3C0"});
+  command.option("TABLE", flags.search.table, "As it was named then")
+      .option("--where CONDITION", flags.search.condition, "SQL that narrows the search among its rows")
+      .option("--into SCHEMA", flags.search.schema, "The schema to create; `salvaged` by default");
+  add_target_options(command, flags.target);
+  command
+      .option("--work-dir DIR", flags.work_dir,
+              "Where a copy from the repository may live; /var/tmp by default")
+      .option("--port P", flags.port, "That copy uses loopback ports P to P+99; 6900 by default")
+      .shard(flags.shard)
+      .json(flags.json)
+      .run([&flags] { return salvage(flags); });
+}
+
+}  // namespace tideline::cli

@@ -1,0 +1,88 @@
+"""The steps of docs/undo.md, under load."""
+
+import pytest
+from harness import Payments, connect, eventually, free_ports
+
+SCHEMA = r"""
+CREATE TABLE accounts (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, holder text,
+    parent bigint REFERENCES accounts ON DELETE CASCADE);
+CREATE INDEX ON accounts (parent);
+CREATE SCHEMA books;
+CREATE TABLE books."Trans'fers" (code text, day date, payer bigint REFERENCES accounts ON DELETE CASCADE,
+    payee bigint REFERENCES accounts ON DELETE CASCADE, PRIMARY KEY (day, code));
+CREATE INDEX ON books."Trans'fers" (payer);
+CREATE INDEX ON books."Trans'fers" (payee);
+CREATE TABLE receipts (id int PRIMARY KEY, code text, day date, body text,
+    FOREIGN KEY (day, code) REFERENCES books."Trans'fers" ON DELETE CASCADE);
+CREATE TABLE cards (id int PRIMARY KEY, account bigint REFERENCES accounts ON DELETE SET NULL);
+INSERT INTO accounts (holder) SELECT 'holder ' || n FROM generate_series(1, 12000) AS n;
+UPDATE accounts SET parent = id - 3000 WHERE id IN (8000, 11000);
+INSERT INTO books."Trans'fers"
+    SELECT n || ' "a\b", {''}', '2027-01-04', n, n + 1 FROM generate_series(1, 11999) AS n;
+INSERT INTO receipts
+    SELECT payer, code, day, repeat(md5(code), 1000) FROM books."Trans'fers" WHERE payer % 700 = 0;
+INSERT INTO cards VALUES (1, 5), (2, 9000);
+"""
+TABLES = ("accounts", 'books."Trans\'fers"', "receipts", "cards")
+
+
+def contents(conninfo, as_of=""):
+    with connect(conninfo, autocommit=True) as session:
+        session.execute("SELECT set_config('tideline.as_of', %s, false)", [as_of])
+        return [session.execute(f"SELECT * FROM {table} ORDER BY 1").fetchall() for table in TABLES]
+
+
+@pytest.mark.parametrize(("window", "source"), [("1h", "history"), ("0s", "repository")])
+def test_a_bad_delete_is_undone_with_its_cascades(new_shard, tmp_path, window, source):
+    shard = new_shard("shard").up(standbys=1, settings=[f"history_window={window}"])
+    shard.sql(SCHEMA + Payments.TABLE)
+    shard.run("backup", "create")
+    conninfo, work_dir = shard.conninfo(), tmp_path / "work"
+    whole = contents(conninfo)
+    with Payments(conninfo) as load:
+        load.await_more()
+        shard.sql("DELETE FROM accounts WHERE id <= 6000")
+        load.await_more()
+        shard.await_archive()
+        mistake = shard.json("log", "--min-rows", 1000, "--table", "accounts")[-1]
+        words = ["salvage", "accounts", "--before-commit", mistake["lsn"]]
+        words += ["--work-dir", work_dir, "--port", free_ports()]
+        found = shard.json(*words)
+        shard.sql("".join(table["put_back"] for table in found["tables"]))
+    load.check(conninfo)
+
+    assert found["source"] == source
+    assert [(table["table"], table["kind"], table["rows"]) for table in found["tables"]] == [
+        ("accounts", "lost", 6002),
+        (TABLES[1], "lost", 6004),
+        ("receipts", "lost", 8),
+        ("cards", "unlinked", 1),
+    ]
+    assert contents(conninfo) == whole
+    assert not list(work_dir.glob("*"))
+    assert "--into" in shard.refusal(*words)
+
+
+def test_a_moment_stays_readable_on_every_node_across_a_failover(new_shard):
+    shard = new_shard("shard").up(settings=["history_window=1h"])
+    start = eventually("the window opens", lambda: shard.status()["history"])
+    shard.sql(SCHEMA)
+    whole = contents(shard.conninfo())
+    shard.run("restore-point", "before")
+    [(time, position)] = shard.sql("SELECT clock_timestamp()::text, pg_current_wal_lsn()::text")
+    old = shard.primary()
+    shard.sql("DROP TABLE receipts; TRUNCATE accounts CASCADE")
+    shard.kill(old)
+    shard.primary(other_than=old)
+    shard.run("cluster", "up")
+
+    [(end,)] = shard.sql("SELECT pg_current_wal_lsn()::text")
+    for node in ("n1", "n2", "n3"):
+        shard.sql("SELECT tideline_await_lsn(%s)", [end], node=node)
+        assert shard.sql("SELECT count(*) FROM accounts", node=node) == [(0,)]
+        for moment in (time, position, "before"):
+            assert contents(shard.conninfo(node), moment) == whole
+    assert shard.status()["history"] == start
+    assert f"readable from {start['from_time']}" in shard.run("status", check=False).stdout
+    found = shard.json("salvage", "accounts", "--to-name", "before", "--where", "id = 700")
+    assert [table["rows"] for table in found["tables"]] == [1, 2, 1]
