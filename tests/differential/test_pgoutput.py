@@ -17,6 +17,10 @@ CREATE TABLE side.whole (n int, v text); ALTER TABLE side.whole REPLICA IDENTITY
 CREATE TABLE side.coded (id int PRIMARY KEY, code text NOT NULL UNIQUE, n int);
 ALTER TABLE side.coded REPLICA IDENTITY USING INDEX coded_code_key;
 CREATE TABLE prices (amount numeric, currency char(4), n int, PRIMARY KEY (amount, currency));
+CREATE TYPE side.tone AS ENUM ('low'); CREATE TYPE chord AS (n int, tones side.tone[]);
+CREATE TABLE rich (j jsonb PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * n[1]) STORED, n int[], t time,
+                   a inet, b varbit);
+CREATE TABLE chords (c chord, m side.mood[]);
 CREATE TABLE bare (); CREATE TABLE last (word text);
 CREATE TABLE stamped (id int PRIMARY KEY, v text);
 CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
@@ -51,6 +55,8 @@ DELETE FROM prices; DELETE FROM side.coded; DELETE FROM kinds; INSERT INTO bare 
 ALTER TABLE parent DROP v, ADD w int DEFAULT 9; UPDATE parent SET n = 2 WHERE id = 6
 ALTER TABLE parent RENAME n TO m; ALTER TABLE parent ALTER w TYPE text; UPDATE parent SET m = 3 WHERE id = 6
 ALTER TABLE prices SET SCHEMA side; INSERT INTO side.prices VALUES (1, 'CHF')
+INSERT INTO rich VALUES ('[1.0]', DEFAULT, '{1,NULL}', '1:02', '::1/9', '101'); UPDATE rich SET n[1] = 2
+UPDATE rich SET j = '{}'; DELETE FROM rich; INSERT INTO chords VALUES ('(1,{low})', '{glad}')
 CREATE TABLE side.later (n int); INSERT INTO side.later VALUES (1)
 INSERT INTO stamped VALUES (1, 'a'), (2, 'skip'); UPDATE stamped SET v = repeat('large', 9000)
 TRUNCATE parent RESTART IDENTITY CASCADE; TRUNCATE side.whole
@@ -78,7 +84,7 @@ def decoded(conninfo, publications, binary):
     return messages
 
 
-def comparable(messages):
+def comparable(messages, binary):
     """Either may introduce a table again, so each change is given with its table's last introduction."""
     tables, types = {}, []
     for message in messages:
@@ -89,6 +95,8 @@ def comparable(messages):
             tables[oid], types = (types, without_user_types(rest, messages)), []
         elif kind == b"T":
             yield kind, rest[0], [tables[rest[at : at + 4]] for at in range(1, len(rest), 4)]
+        elif binary and kind == b"I" and b"chords" in tables[oid][1]:
+            yield kind, tables[oid], len(rest)  # Its values hold the oids of their types.
         else:
             yield (kind, len(message)) if kind in b"BC" else (kind, tables[oid], rest)
 
@@ -122,6 +130,6 @@ def test_messages_are_those_of_postgres(lone_node, publisher):
             for line in CHANGES.strip().splitlines():
                 connection.execute(line)
     for stream in streams:
-        ours, theirs = (list(comparable(decoded(conninfo, *stream))) for conninfo in servers)
+        ours, theirs = (list(comparable(decoded(each, *stream), stream[1] == "on")) for each in servers)
         assert len(theirs) > 15
         assert ours == theirs

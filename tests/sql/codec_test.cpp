@@ -61,6 +61,15 @@ const std::map<TypeId, std::vector<std::string_view>>& samples() {
       {kInterval,
        {"-infinity", "-1 mon", "-1 day -00:00:01", "-1 us", "0", "1 day -1 us", "P1D", "=24 hours", "1-0",
         "infinity"}},
+      {kTime, {"00:00", "04:05:06.5", "4:05 pm", "=160500", "24:00"}},
+      {kVarbit, {"", "0", "00", "01", "1", "100000000", "xff"}},
+      {kInet,
+       {"9.9.9.9/0", "10.0.0.0/8", "10.1.2.3/8", "10.0.0.0/9", "10.0.0.1", "::/0", "::ffff:1.2.3.4",
+        "ff::1/64"}},
+      {kCidr, {"10/8", "=10.0.0.0/8", "192.168.1", "2001:db8::/32"}},
+      {kJsonb,
+       {"[]", "null", R"("a\n")", "-1.5", "1", "=1.0", "false", "true", "[1, []]", "{}",
+        R"({"a": [null, {"b": 1e5}]})"}},
       {array_of(kText), {"{}", "{\"\"}", "{a}", "{a,b}", "{a,NULL}", "{NULL}"}},
   };
   return lists;
@@ -192,6 +201,7 @@ TEST_F(CodecTest, MangledInputIsRefusedOrIsAValueThatReadsBack) {
   std::mt19937 random(1);  // NOLINT(*-msc*): repeatable on purpose.
   auto inputs = samples();
   inputs[kJsonb] = {R"({"a": [1e5, "\ud83d\ude42\n", null], "": {}})"};
+  inputs[kJsonpath] = {R"(strict $.a."b\""[0, 1 to last - 1].* ? (@ == 1.5e3 && !exists($v.size())))"};
   const auto mangle = [&](Bytes bytes, std::string_view alphabet) {
     for (auto edits = 1 + random() % 3; edits > 0; --edits) {
       bytes.replace(random() % (bytes.size() + 1), random() % 2, random() % 4 == 0 ? 11 : random() % 2,

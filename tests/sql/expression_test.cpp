@@ -58,10 +58,9 @@ TEST_F(ExpressionTest, FunctionsCountCharactersAndPassNullOn) {
 }
 
 TEST_F(ExpressionTest, WhatPostgresHasAndWeLackIsRefusedByName) {
-  for (const std::string_view text :
-       {"sqrt(2.0)", "2.5 ^ 2", "'{}'::jsonb @? '$.a'", "timeofday()", "'1:00'::time", "B'1'", "ARRAY[[1]]",
-        "substring('a', '(a|b)')", "code COLLATE \"en_US\"", "code ~ '\\yab'", "to_number('I', 'RN')",
-        "code SIMILAR TO 'a'", "current_time"}) {
+  for (const std::string_view text : {"sqrt(2.0)", "2.5 ^ 2", "timeofday()", "ARRAY[[1]]",
+                                      "substring('a', '(a|b)')", "code COLLATE \"en_US\"", "code ~ '\\yab'",
+                                      "to_number('I', 'RN')", "code SIMILAR TO 'a'", "current_time"}) {
     EXPECT_EQ(sql(text), "0A000") << text;
   }
   expect({{"no_such(1)", "42883"}, {"length(1)", "42883"}, {"1::no_such", "42704"}});

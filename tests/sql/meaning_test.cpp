@@ -49,12 +49,11 @@ TEST_F(MeaningTest, AnAbbreviationChangesItsMeaningByTheLocalClock) {
 TEST_F(MeaningTest, WhatOnlyPostgresqlRunsIsCalledUnsupported) {
   given(R"(CREATE TABLE fee (n int); CREATE VIEW fees AS SELECT * FROM fee; CREATE DOMAIN small AS int;
            CREATE TYPE side AS ENUM ('debit'))");
-  for (const char* text :
-       {"CREATE RECURSIVE VIEW v (d) AS SELECT 1 UNION SELECT d FROM v", "SELECT 1; LOCK fees",
-        "ALTER TABLE fees ALTER n SET DEFAULT 0", "CREATE INDEX ON fee ((n::small))",
-        "DELETE FROM fee RETURNING (SELECT old.n)", "SELECT NULL::fee ORDER BY 1", "SELECT side('debit')",
-        "WITH RECURSIVE r AS (WITH r AS (SELECT 1) SELECT * FROM r) SELECT * FROM r",
-        "SET default_toast_compression = pglz"})
+  for (const char* text : {"CREATE RECURSIVE VIEW v (d) AS SELECT 1 UNION SELECT d FROM v",
+                           "SELECT 1; LOCK fees", "ALTER TABLE fees ALTER n SET DEFAULT 0",
+                           "CREATE INDEX ON fee ((n::small))", "DELETE FROM fee RETURNING (SELECT old.n)",
+                           "WITH RECURSIVE r AS (WITH r AS (SELECT 1) SELECT * FROM r) SELECT * FROM r",
+                           "SET default_toast_compression = pglz"})
     EXPECT_EQ(sql(text), "0A000") << text;
 }
 

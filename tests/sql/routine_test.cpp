@@ -307,14 +307,13 @@ TEST_F(RoutineTest, ADefinersGrantToTheSessionUserGoesToItsCaller) {
 TEST_F(RoutineTest, WhatIsNotBuiltIsRefused) {
   given("CREATE FUNCTION wiped() RETURNS int LANGUAGE sql AS 'DELETE FROM account RETURNING 1'");
   for (const std::string_view text :
-       {"CREATE FUNCTION f(anyelement) RETURNS int LANGUAGE sql AS 'SELECT 1'",
-        "CREATE FUNCTION f() RETURNS int LANGUAGE sql RETURN 1",
+       {"CREATE FUNCTION f() RETURNS int LANGUAGE sql RETURN 1",
         "CREATE FUNCTION f() RETURNS int LANGUAGE c AS 'f'",
         "CREATE FUNCTION f() RETURNS int LANGUAGE sql WINDOW AS 'SELECT 1'",
         "DO 'DECLARE c CURSOR FOR SELECT 1; BEGIN END'", "DO 'DECLARE c refcursor; BEGIN END'",
         "CREATE DOMAIN d AS int CHECK (wiped() > 0)", "CREATE TABLE holder (a account)",
-        "ALTER TABLE account ADD n int DEFAULT wiped()", "SELECT a FROM account a ORDER BY 1",
-        "SELECT DISTINCT a FROM account a", "SELECT 1 FROM account a WHERE a IN (SELECT b FROM account b)"})
+        "ALTER TABLE account ADD n int DEFAULT wiped()",
+        "CREATE INDEX ON account (((ROW(id, 1)::account).id))"})
     EXPECT_EQ(sql(text), "0A000") << text;
 }
 

@@ -173,7 +173,7 @@ TEST_F(TriggerTest, WhatIsNotBuiltIsRefused) {
         "CREATE TRIGGER t AFTER INSERT ON account REFERENCING NEW TABLE AS added EXECUTE FUNCTION who()",
         "CREATE CONSTRAINT TRIGGER t AFTER INSERT ON account FROM entry FOR EACH ROW EXECUTE FUNCTION who()",
         "CREATE TRIGGER t AFTER INSERT ON account FOR EACH ROW WHEN ((NEW).id > 0) EXECUTE FUNCTION who()",
-        "CREATE TRIGGER t AFTER INSERT ON account FOR EACH ROW WHEN (NEW IS NULL) EXECUTE FUNCTION who()",
+        "CREATE TRIGGER t AFTER INSERT ON account FOR EACH ROW WHEN ((NEW).id = 1) EXECUTE FUNCTION who()",
         "CREATE TRIGGER t BEFORE UPDATE ON account EXECUTE FUNCTION suppress_redundant_updates_trigger()",
         "SET session_replication_role = replica"})
     EXPECT_EQ(sql(text), "0A000") << text;

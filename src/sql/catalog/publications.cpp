@@ -16,7 +16,8 @@ void add_share(PublishedTable& published, const Table& table, const Membership& 
   const bool is_full = table.replica_identity == ReplicaIdentity::kFull;
   const std::vector<std::uint16_t> identity = identity_columns(table);
   if (identity.empty() && !is_full) published.without_identity |= of_old_rows;
-  if (!share.columns.empty() && (is_full || !std::ranges::includes(share.columns, identity)))
+  if ((is_full && !share.columns.empty()) ||
+      !std::ranges::includes(published_columns(table, share), identity))
     published.identity_left_out |= of_old_rows;
   std::vector<bool> read(table.columns.size());
   mark_columns(share.filter, read);
@@ -71,8 +72,12 @@ const Index* identity_index_of(const Table& table) {
 }
 
 std::vector<std::uint16_t> identity_columns(const Table& table) {
-  if (table.replica_identity == ReplicaIdentity::kFull) return published_columns(table, {});
   std::vector<std::uint16_t> columns;
+  if (table.replica_identity == ReplicaIdentity::kFull) {
+    columns.resize(table.columns.size());
+    std::iota(columns.begin(), columns.end(), 0);
+    return columns;
+  }
   if (const Index* index = identity_index_of(table))
     std::ranges::transform(index->parts, std::back_inserter(columns), &KeyPart::column);
   std::ranges::sort(columns);
@@ -93,6 +98,7 @@ std::vector<std::uint16_t> published_columns(const Table& table, const Membershi
   if (!share.columns.empty()) return share.columns;
   std::vector<std::uint16_t> all(table.columns.size());
   std::iota(all.begin(), all.end(), 0);
+  std::erase_if(all, [&](std::uint16_t column) { return table.columns[column].generated; });
   return all;
 }
 

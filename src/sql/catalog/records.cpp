@@ -38,13 +38,13 @@ void fields(auto& io, Is<KeyPart> auto& x) {
 void fields(auto& io, Is<Column> auto& x) {
   io(x.name, x.type.id, x.type.modifier, x.not_null, x.not_null_name, x.identity, x.default_value, x.missing,
      x.comment);
-  io.optional(x.not_null_comment, x.domain, x.type.collation);
+  io.optional(x.not_null_comment, x.domain, x.type.collation, x.generated);
 }
 
 void fields(auto& io, Is<Index> auto& x) {
   io(x.oid, x.constraint_oid, x.name, x.tree, x.parts, x.primary, x.unique, x.nulls_not_distinct, x.predicate,
      x.comment);
-  io.optional(x.included, x.state);
+  io.optional(x.included, x.state, x.inverted);
 }
 
 void fields(auto& io, Is<ForeignKey> auto& x) {

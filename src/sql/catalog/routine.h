@@ -27,11 +27,28 @@ struct RoutineParameter {
 
 enum class Language : char { kSql = 's', kPlpgsql = 'p' };
 
+// What CREATE AGGREGATE says.
+struct AggregateParts {
+  // A user's function, or else a built-in one, or none.
+  struct Callee {
+    explicit operator bool() const { return routine != 0 || !built_in.empty(); }
+    Oid routine = 0;
+    std::string built_in;
+  };
+
+  Callee step;
+  Callee last;  // FINALFUNC
+  NamedType state;
+  bool has_initial = false;
+  std::string initial;
+};
+
 struct Routine : Object {
   static constexpr ObjectKind kKind = ObjectKind::kRoutine;
   static constexpr float kUsualCost = 100;
   static constexpr float kUsualRows = 1000;
 
+  [[nodiscard]] bool is_aggregate() const { return static_cast<bool>(aggregate.step); }
   [[nodiscard]] std::string_view kind() const { return is_procedure ? "procedure" : "function"; }
   // Those that a call gives values for: the inputs, and a procedure's outputs too.
   [[nodiscard]] std::vector<const RoutineParameter*> arguments() const;
@@ -50,6 +67,8 @@ struct Routine : Object {
   bool security_definer = false;
   std::vector<std::string> settings;  // Each is "name=value".
   std::vector<Oid> needs;             // The types, relations and routines that its defaults name.
+  AggregateParts aggregate;
+
   // Hints that only pg_proc shows.
   bool leakproof = false;
   char parallel = 'u';
@@ -66,11 +85,16 @@ void fields(auto& io, Is<RoutineParameter> auto& x) {
   io.optional();
 }
 
+void fields(auto& io, Is<AggregateParts> auto& x) {
+  io(x.step.routine, x.step.built_in, x.last.routine, x.last.built_in, x.state, x.has_initial, x.initial);
+  io.optional();
+}
+
 void fields(auto& io, Is<Routine> auto& x) {
   io(x.oid, x.name, x.schema, x.owner, x.grants, x.comment, x.is_procedure, x.parameters, x.result,
      x.returns_set, x.language, x.body, x.volatility, x.strict, x.security_definer, x.settings, x.needs,
      x.leakproof, x.parallel, x.cost, x.rows);
-  io.optional();
+  io.optional(x.aggregate);
 }
 
 [[nodiscard]] const Routine* find_routine(const Catalog& catalog, Oid oid);     // Null when absent.

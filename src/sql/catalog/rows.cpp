@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/inverted_entries.h"
 #include "sql/catalog/store.h"
 #include "sql/error.h"
 #include "sql/types/text.h"
@@ -20,13 +21,13 @@ class DefaultSettings final : public Environment {
   Environment& session_;
 };
 
+}  // namespace
+
 Value evaluate_for_index(const StoredExpr& expr, const EvalContext& context) {
   DefaultSettings environment(*context.environment);
   EvalContext of_row{&environment, context.arena, context.row};
   return expr.folded->evaluate(of_row);
 }
-
-}  // namespace
 
 KeyDecoder::KeyDecoder(std::span<const KeyPart> parts, const std::vector<bool>& wanted) {
   for (const KeyPart& part : parts)
@@ -78,6 +79,7 @@ void EntryDecoder::decode(const txn::Row& entry, Value* row, Arena& arena) const
 }
 
 ByteView row_key_of(const Index& index, const txn::Row& entry) {
+  if (index.inverted) return after_term(entry.key);
   const ByteView in_value = index.included.empty() ? entry.value : Decoder(entry.value).get_sized();
   if (!in_value.empty()) return in_value;
   ByteView key = entry.key;

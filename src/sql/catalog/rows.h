@@ -48,6 +48,9 @@ class RowDecoder {
   std::vector<std::uint16_t> stored_;
 };
 
+// Under the default settings, whatever the session's.
+[[nodiscard]] Value evaluate_for_index(const StoredExpr& expr, const EvalContext& context);
+
 // A row's entry in a secondary index.
 struct IndexEntry {
   // `context.row` is the row. Afterwards `present` is false if a partial index leaves it out.

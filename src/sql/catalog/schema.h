@@ -43,7 +43,8 @@ struct Column {
   OwnedValue missing;        // What rows that are older than the column hold.
   std::string comment;
   std::string not_null_comment;
-  Oid domain = 0;  // If it has one, `type` is the domain's base type.
+  Oid domain = 0;          // If it has one, `type` is the domain's base type.
+  bool generated = false;  // Then `default_value` computes it from the rest of its row, and is no default.
 };
 
 // Older rows hold its value until ColumnEraser has come by. It is passed over.
@@ -87,6 +88,7 @@ struct Index {
   std::vector<std::uint16_t> included;  // The columns of INCLUDE.
   IndexState state = IndexState::kValid;
   bool reads_settings = false;  // Derived: see expr/settings_read.h.
+  bool inverted = false;        // USING gin. A row has many entries: see inverted_entries.h.
 
   // Whether it may answer a query, arbitrate a conflict or be referenced.
   [[nodiscard]] bool is_valid() const { return state == IndexState::kValid; }

@@ -24,6 +24,12 @@ class LoadingEnvironment : public Environment {
     if (schema != kNumberedTypes) return {};
     return {&require_routine(catalog_, parse_object_name(TypeId::kOid, name, *this))};
   }
+  // Only a composite type's fields never change.
+  [[nodiscard]] std::vector<CompositeField> fields_of_type(TypeId type) const override {
+    const UserType* composite = sql::find_user_type(catalog_, definer_of_row(type));
+    if (composite == nullptr) throw unsupported("this row in a stored expression");
+    return composite->attributes;
+  }
   [[nodiscard]] std::optional<Oid> find_relation(std::string_view name) const override {
     const RelationName* found = catalog_.find_name(kPublicSchemaOid, split_name(name).back());
     return found == nullptr ? std::nullopt : std::optional(found->oid);

@@ -35,7 +35,8 @@ Table layout_of(const Table& table) {
   layout.oid = table.oid;
   layout.name = table.name;
   for (const Column& column : table.columns)
-    layout.columns.push_back({.name = column.name, .type = column.type, .domain = column.domain});
+    layout.columns.push_back(
+        {.name = column.name, .type = column.type, .domain = column.domain, .generated = column.generated});
   layout.dropped_columns = table.dropped_columns;
   for (const Index& index : table.indexes) {
     if (index.primary || &index == identity_index_of(table))
@@ -47,12 +48,29 @@ Table layout_of(const Table& table) {
 }
 
 TableDescription::ColumnType describe_type(const Catalog& catalog, Type type) {
-  const UserType* user_type = find_user_type(catalog, type.oid());
+  std::set<Oid> definer;
+  add_definer_of({type}, definer);
+  const UserType* user_type = definer.empty() ? nullptr : find_user_type(catalog, *definer.begin());
   if (user_type == nullptr) return {.name = std::string(info_of(type.id).name)};
   TableDescription::ColumnType described{std::string(schema_name(catalog, user_type->schema)),
-                                         user_type->name};
+                                         (is_array(type.id) ? "_" : "") + user_type->name};
   for (const EnumLabel& label : user_type->labels) described.labels[label.rank] = label.text;
   return described;
+}
+
+// The elements and fields of a value may be labels too.
+void describe_inner_types(const Catalog& catalog, TypeId outer, TableDescription& description) {
+  std::set<TypeId> seen;
+  for (std::vector<TypeId> waiting = {outer}; !waiting.empty();) {
+    const Type type = waiting.back();
+    waiting.pop_back();
+    if (type.oid() < kFirstUserOid || !seen.insert(type.id).second) continue;
+    description.types[type.oid()] = describe_type(catalog, type);
+    if (is_array(type.id)) waiting.push_back(info_of(type.id).element);
+    if (!is_composite(type.id)) continue;
+    for (const CompositeField& field : catalog.types.at(definer_of_row(type.id))->attributes)
+      waiting.push_back(field.type.id);
+  }
 }
 
 Bytes describe(const Catalog& catalog, const Table& table) {
@@ -66,9 +84,8 @@ Bytes describe(const Catalog& catalog, const Table& table) {
     std::tie(brief.oid, brief.name, brief.actions) = std::tie(oid, publication.name, publication.actions);
   }
   for (const Column& column : table.columns) {
-    for (const Oid type : {column.type.oid(), column.domain}) {
-      if (type >= kFirstUserOid) stored.types[type] = describe_type(catalog, column.type);
-    }
+    describe_inner_types(catalog, column.type.id, stored);
+    if (column.domain != 0) stored.types[column.domain] = describe_type(catalog, column.type);
   }
   stored.table_record = encode_record(layout);
   stored.schema = schema_name(catalog, table.schema);

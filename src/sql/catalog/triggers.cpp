@@ -13,7 +13,7 @@ bool is_row_name(std::string_view name) { return name == "old" || name == "new";
 class ConditionScope final : public TableScope {
  public:
   ConditionScope(const Trigger& trigger, const Table& table)
-      : TableScope(&table, "trigger WHEN conditions"), trigger_(trigger) {}
+      : TableScope(&table, "trigger WHEN conditions"), trigger_(trigger), table_(table) {}
 
   ExprPtr column(std::span<const std::string_view> names, int location) override {
     if (names.size() > 2 || (names.size() == 2 && !is_row_name(names[0]))) {
@@ -25,7 +25,16 @@ class ConditionScope final : public TableScope {
     if (names.size() == 1)
       throw SqlError(sqlstate::kAmbiguousColumn, "column reference \"{}\" is ambiguous", names[0])
           .at(location);
+    refuse_generated(names[0], table_.columns[found->index], location);
     return make_column(found->type, found->index, place_of(names[0], location), location);
+  }
+
+  // It is computed only after the BEFORE triggers.
+  void refuse_generated(std::string_view row, const Column& column, int location) const {
+    if (row != "new" || !column.generated || !trigger_.has(Trigger::kBefore)) return;
+    throw SqlError(sqlstate::kInvalidObjectDefinition,
+                   "BEFORE trigger's WHEN condition cannot reference NEW generated columns")
+        .at(location);
   }
 
   // Its level, and its number as a parameter.
@@ -42,6 +51,7 @@ class ConditionScope final : public TableScope {
 
  private:
   const Trigger& trigger_;
+  const Table& table_;
 };
 
 }  // namespace
@@ -56,8 +66,11 @@ ExprPtr bind_trigger_condition(const Node& written, const Trigger& trigger, cons
       throw SqlError(sqlstate::kUndefinedParameter, "there is no parameter ${}", node.param_ref->number);
     if (!NODE_IS(node, COLUMN_REF)) return;
     const std::vector<std::string> names = names_before_star(*node.column_ref);
-    if (names.size() == 1 && is_row_name(names[0]) && (ends_in_star(node) || !table.find_column(names[0])))
+    if (names.size() == 1 && is_row_name(names[0]) && (ends_in_star(node) || !table.find_column(names[0]))) {
+      for (const Column& column : table.columns)
+        scope.refuse_generated(names[0], column, node.column_ref->location);
       rows.variables[node.column_ref] = scope.place_of(names[0], node.column_ref->location);
+    }
   });
   return ExprBinder(scope, rows, environment).bind_condition(written, "WHEN");
 }

@@ -40,12 +40,10 @@ const Object* find_object_with_oid(const Catalog& catalog, Oid oid) {
 
 std::set<Oid> types_used_by(const View& view) {
   std::set<Oid> types;
+  const auto add = [&](TypeId type) { add_definer_of({type}, types); };
   // A regtype may hold any number.
-  const auto add = [&](TypeId type) {
-    if (is_user_type(type)) types.insert(static_cast<Oid>(is_enum(type) ? type : info_of(type).element));
-  };
   const auto add_named = [&](Value regtype) {
-    if (!regtype.is_null()) add(TypeId{static_cast<Oid>(regtype.as_integer())});
+    if (const TypeId type{static_cast<Oid>(regtype.as_integer())}; is_user_type(type)) add(type);
   };
   for (const ViewColumn& column : view.columns) add(column.type.id);
   for (const Mention& mention : view.mentions) {

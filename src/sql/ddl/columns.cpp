@@ -133,8 +133,10 @@ void TableEditor::apply_column_options(std::uint16_t column, const PgQuery__Colu
     const PgQuery__Constraint& constraint = *node->constraint;
     const bool is_default = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT;
     const bool is_identity = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY;
-    if ((is_default || is_identity) && std::exchange(has_default, true))
+    const bool is_generated = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED;
+    if ((is_default || is_identity || is_generated) && std::exchange(has_default, true))
       throw conflict("multiple default values specified");
+    if (is_generated) table_.columns[column].generated = true;
     if (is_default) set_default(column, constraint.raw_expr);
     if (is_identity) set_not_null(column, true);
     if (is_identity) add_identity(column, constraint);
@@ -194,6 +196,9 @@ void TableEditor::set_default(std::uint16_t index, const Node* expression) {
     throw SqlError(sqlstate::kSyntaxError, "column \"{}\" of relation \"{}\" is an identity column",
                    column.name, table_.name);
   }
+  if (column.generated)
+    throw SqlError(sqlstate::kSyntaxError, R"(column "{}" of relation "{}" is a generated column)",
+                   column.name, table_.name);
   column.default_value = expression != nullptr ? bind_default(column, *expression) : StoredExpr();
   drop_if_null(column.default_value, column.domain);
 }
@@ -296,6 +301,12 @@ void TableEditor::renumber_after(std::uint16_t dropped) {
 
 // ColumnEraser takes its values out of the rows later.
 void TableEditor::drop_column(std::uint16_t column, bool cascade) {
+  while (const std::optional<std::uint16_t> generated = generated_from(column)) {
+    if (!cascade)
+      throw has_dependents(fmt::format("column {} of table {}", table_.columns[column].name, table_.name));
+    drop_column(*generated, true);
+    if (*generated < column) --column;
+  }
   const DroppedColumn dropped{table_.number_of(column), table_.columns[column].type.id,
                               !table_.in_key(column)};
   release_views_of_column(change_, table_, column, cascade);
@@ -342,6 +353,9 @@ void TableEditor::change_type(std::uint16_t index, const PgQuery__ColumnDef& def
     if (names_column(trigger, table_, index))
       throw unsupported(fmt::format("altering the type of a column that trigger {} names", trigger.name));
   }
+  if (generated_from(index)) throw unsupported("altering the type of a column that a generated column reads");
+  if (column.generated && definition.raw_default != nullptr)
+    throw SqlError("42611", "cannot specify USING when altering type of generated column");
   const Type old_type = column.type;
   const bool only_in_key = table_.in_key(index);
   give_type(column, *definition.type_name);
@@ -360,8 +374,11 @@ void TableEditor::change_type(std::uint16_t index, const PgQuery__ColumnDef& def
     Sequence sequence = identity_sequence(index);
     retype_sequence(change_, sequence, column.type.id);
   }
-  if (column.default_value)
+  if (column.generated) {
+    set_generation(column, ParsedExpression(column.default_value.text).node());
+  } else if (column.default_value) {
     column.default_value = bind_default(column, ParsedExpression(column.default_value.text).node());
+  }
   retype_dependents(index, old_type, keeps_values);
 }
 
@@ -380,7 +397,7 @@ void TableEditor::retype_dependents(std::uint16_t column, Type old_type, bool ke
       computes = computes || reads(part.expression, table_, column);
       if (part.column != column) continue;
       part.type = type;
-      check_key_part(part);
+      check_key_part(index, part);
     }
     if (computes && !means_the_same) rebuild_index(index);
   }

@@ -1,9 +1,12 @@
 // CREATE FUNCTION and CREATE PROCEDURE.
 #include <algorithm>
+#include "sql/catalog/polymorphism.h"
+#include "sql/catalog/stored_expressions.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/release_gate.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/expr/function.h"
 #include "sql/routine/calls.h"
 #include "sql/types/numbers.h"
 #include "sql/types/text.h"
@@ -36,11 +39,17 @@ std::string default_text(Runtime& runtime, const Node& written, const RoutinePar
   TableScope scope(nullptr, "DEFAULT expression");
   ParameterTypes none;
   ExprBinder binder(scope, none, runtime);
+  if (is_polymorphic(parameter.type.type.id)) {
+    if (same_expr(*binder.bind(written), *make_constant(TypeId::kUnknown, {}))) return "NULL";
+    throw unsupported("a default other than NULL for a polymorphic parameter");
+  }
   const ExprPtr value = binder.require_type(binder.bind(written), parameter.type.type.id, "DEFAULT");
   if (holds_composites(value->type.id) && value->kind == ExprKind::kConstant &&
       value->constant.get().is_null())
     return "NULL";
   const StoredExpr stored = to_stored(value, {}, runtime);
+  (void)bind_stored(stored.text, parameter.type.type,
+                    *runtime.latest_catalog());  // It must fail now, if at all.
   add_types_used_by(stored, needs);
   add_relations_used_by(stored, needs);
   return stored.text;
@@ -150,7 +159,7 @@ void require_may_replace(const Routine& old, const Routine& next) {
   const auto same = [](const CompositeField& a, const CompositeField& b) {
     return a.name == b.name && a.type == b.type && a.domain == b.domain;
   };
-  if (old.is_procedure != next.is_procedure)
+  if (old.is_procedure != next.is_procedure || old.is_aggregate() != next.is_aggregate())
     throw SqlError(sqlstate::kWrongObjectType, "cannot change routine kind");
   if (old.result != next.result || old.returns_set != next.returns_set ||
       (old.result.type.id == TypeId::kRecord && !std::ranges::equal(old.outputs(), next.outputs(), same)))
@@ -191,13 +200,23 @@ bool take_place_of_twin(SchemaChange& change, Routine& routine) {
 }  // namespace
 
 NamedType parameter_type(Runtime& runtime, const PgQuery__TypeName& written) {
+  const std::vector<std::string> names = strings_of(NODES(written, names));
+  if (const std::optional<TypeId> any = find_polymorphic_type(names.back());
+      any && written.n_array_bounds == 0 && (names.size() == 1 || names[0] == "pg_catalog"))
+    return {*any};
   PgQuery__TypeName plain = written;
   plain.setof = 0;
-  NamedType named = written.pct_type != 0 ? runtime.type_of_column(strings_of(NODES(written, names)))
-                                          : bind_type(plain, runtime);
+  NamedType named = written.pct_type != 0 ? runtime.type_of_column(names) : bind_type(plain, runtime);
   if (named.type.id == TypeId::kUnknown) throw unsupported("the type unknown in a function's signature");
   named.type = {named.type.id, named.domain != 0 ? named.type.modifier : -1};
   return named;
+}
+
+void set_parallel_safety(Routine& routine, const PgQuery__DefElem& option) {
+  const std::string safety = option_text(option);
+  if (safety != "safe" && safety != "restricted" && safety != "unsafe")
+    throw SqlError(sqlstate::kSyntaxError, "parameter \"parallel\" must be SAFE, RESTRICTED, or UNSAFE");
+  routine.parallel = safety[0];
 }
 
 void apply_routine_options(SchemaChange& change, Routine& routine, NodeList options) {
@@ -224,10 +243,7 @@ void apply_routine_options(SchemaChange& change, Routine& routine, NodeList opti
       if (routine.leakproof && !change.user().superuser)
         throw SqlError(sqlstate::kInsufficientPrivilege, "only superuser can define a leakproof function");
     } else if (name == "parallel") {
-      const std::string safety = option_text(option);
-      if (safety != "safe" && safety != "restricted" && safety != "unsafe")
-        throw SqlError(sqlstate::kSyntaxError, "parameter \"parallel\" must be SAFE, RESTRICTED, or UNSAFE");
-      routine.parallel = safety[0];
+      set_parallel_safety(routine, option);
     } else if (name == "cost") {
       routine.cost = positive_number(option);
     } else if (name == "rows") {
@@ -243,6 +259,27 @@ void apply_routine_options(SchemaChange& change, Routine& routine, NodeList opti
     throw SqlError(sqlstate::kLimitExceeded, "a function's definition may take 1 MiB at most");
 }
 
+Routine begin_routine(SchemaChange& change, NodeList written_name, NodeList parameters, bool is_procedure) {
+  const QualifiedName name(strings_of(written_name));
+  Routine routine;
+  routine.schema = change.schema_to_create_in(name.schema);
+  routine.name = name.name;
+  routine.is_procedure = is_procedure;
+  add_parameters(change.runtime, routine, parameters);
+  return routine;
+}
+
+void save_new_routine(SchemaChange& change, Routine& routine, bool may_replace) {
+  check_polymorphism(routine);
+  if (!may_replace || !take_place_of_twin(change, routine)) {
+    claim_signature(change, routine);
+    routine.oid = change.new_oid();
+    routine.owner = change.user().oid;
+    routine.grants[kEveryRole] = privilege::kExecute;
+  }
+  change.save(routine);
+}
+
 void create_routine(SchemaChange& change, const Node& node) {
   const PgQuery__CreateFunctionStmt& statement = *node.create_function_stmt;
   Runtime& runtime = change.runtime;
@@ -251,22 +288,12 @@ void create_routine(SchemaChange& change, const Node& node) {
     throw unsupported("a body with RETURN or BEGIN ATOMIC").with_hint("Write it as a string, after AS.");
   refuse_other_fields(statement.base,
                       {"is_procedure", "replace", "funcname", "parameters", "return_type", "options"});
-  const QualifiedName name(strings_of(NODES(statement, funcname)));
-  Routine routine;
-  routine.schema = change.schema_to_create_in(name.schema);
-  routine.name = name.name;
-  routine.is_procedure = statement.is_procedure != 0;
-  add_parameters(runtime, routine, NODES(statement, parameters));
+  Routine routine = begin_routine(change, NODES(statement, funcname), NODES(statement, parameters),
+                                  statement.is_procedure != 0);
   set_result(runtime, routine, statement.return_type);
   set_body(routine, NODES(statement, options));
   apply_routine_options(change, routine, NODES(statement, options));
-  if (statement.replace == 0 || !take_place_of_twin(change, routine)) {
-    claim_signature(change, routine);
-    routine.oid = change.new_oid();
-    routine.owner = change.user().oid;
-    routine.grants[kEveryRole] = privilege::kExecute;
-  }
-  change.save(routine);
+  save_new_routine(change, routine, statement.replace != 0);
   if (runtime.setting("check_function_bodies") == "on") check_body(runtime, routine);
 }
 

@@ -140,6 +140,7 @@ void create_domain(SchemaChange& change, const Node& node) {
   refuse_other_fields(statement.base, {"domainname", "type_name", "constraints"});
   UserType domain = new_type(change, NODES(statement, domainname));
   const NamedType base = change.use_type(*statement.type_name);
+  if (holds_composites(base.type.id)) throw unsupported("a domain over a composite type");
   domain.base = base.type;
   domain.base_domain = base.domain;
   const std::vector<const UserType*> bases = lineage(change.catalog(), base.domain);

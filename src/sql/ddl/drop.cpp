@@ -161,7 +161,9 @@ bool uses_relation(const Table& table, Oid relation) { return relations_used_by(
 
 void forget_relation(Table& table, Oid relation) {
   for (Column& column : table.columns) {
-    if (mentions(column.default_value, relation)) column.default_value = {};
+    if (!mentions(column.default_value, relation)) continue;
+    if (column.generated) throw unsupported("a CASCADE that would drop a generated column");
+    column.default_value = {};
   }
   std::erase_if(table.checks, [&](const Check& check) { return mentions(check.condition, relation); });
   std::erase_if(table.triggers,

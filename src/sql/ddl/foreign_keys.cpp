@@ -92,6 +92,16 @@ void check_types(const ForeignKey& key, const Table& child, const Table& parent,
   }
 }
 
+void refuse_writing_generated_columns(const ForeignKey& key, const Table& child) {
+  const auto sets = [](KeyAction action) {
+    return action == KeyAction::kSetNull || action == KeyAction::kSetDefault;
+  };
+  if ((sets(key.on_update) || sets(key.on_delete) || key.on_update == KeyAction::kCascade) &&
+      std::ranges::any_of(key.columns, [&](std::uint16_t column) { return child.columns[column].generated; }))
+    throw SqlError(sqlstate::kSyntaxError,
+                   "invalid action for foreign key constraint containing generated column");
+}
+
 // The newest of the child's keys to that table, or 0.
 Oid key_to(const Table& child, Oid parent) {
   Oid newest = 0;
@@ -206,6 +216,7 @@ void TableEditor::add_foreign_key(const WrittenKey& written) {
     }
     if (std::ranges::count(key.cleared_on_delete, column) == 0) key.cleared_on_delete.push_back(column);
   }
+  refuse_writing_generated_columns(key, table_);
   refer_to(key, parent, strings_of(NODES(constraint, pk_attrs)));
   check_types(key, table_, parent, [](const Table&, const Column&) { return true; });
   // A new column that holds only NULL needs no look at the rows.

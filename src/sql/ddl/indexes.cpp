@@ -1,6 +1,7 @@
 // The indexes and unique keys of TableEditor.
 #include <algorithm>
 
+#include "sql/ddl/release_gate.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/views.h"
 #include "sql/expr/function.h"
@@ -14,7 +15,13 @@ bool same_columns(const Index& left, const Index& right) {
          left.included == right.included && left.nulls_not_distinct == right.nulls_not_distinct;
 }
 
+SqlError wrong_type_for_class(std::string_view name, TypeId type) {
+  return {sqlstate::kDatatypeMismatch, "operator class \"{}\" does not accept data type {}", name,
+          type_name(type)};
+}
+
 void check_operator_class(std::string_view name, TypeId type) {
+  if ((name == "array_ops" && is_array(type)) || (name == "inet_ops" && is_network(type))) return;
   std::string_view stem = name;
   const bool for_patterns = stem.ends_with("_pattern_ops");
   stem = stem.substr(0, stem.rfind(for_patterns ? "_pattern_ops" : "_ops"));
@@ -24,16 +31,23 @@ void check_operator_class(std::string_view name, TypeId type) {
     throw SqlError(sqlstate::kUndefinedObject,
                    "operator class \"{}\" does not exist for access method \"btree\"", name);
   if (*takes == type || (is_text(*takes) && is_text(type))) return;
-  throw SqlError(sqlstate::kDatatypeMismatch, "operator class \"{}\" does not accept data type {}", name,
-                 type_name(type));
+  throw wrong_type_for_class(name, type);
 }
 
-void set_operator_class(KeyPart& part, const std::vector<std::string>& names) {
+void check_inverted_class(std::string_view name, TypeId type) {
+  if (name == "gin_trgm_ops") throw unsupported("an operator class of an extension");
+  if (name != "array_ops" && name != "jsonb_ops" && name != kPathsOnly)
+    throw SqlError(sqlstate::kUndefinedObject,
+                   R"(operator class "{}" does not exist for access method "gin")", name);
+  if (name == "array_ops" ? !is_array(type) : type != TypeId::kJsonb) throw wrong_type_for_class(name, type);
+}
+
+void set_operator_class(const Index& index, KeyPart& part, const std::vector<std::string>& names) {
   if (names.empty()) return;
   if (names.size() > 1 && names[0] != "pg_catalog") throw unsupported("an operator class of an extension");
-  check_operator_class(names.back(), part.type);
+  (index.inverted ? check_inverted_class : check_operator_class)(names.back(), part.type);
   // PostgreSQL shows only one that is not the type's default.
-  if (names.back().ends_with("_pattern_ops") || names.back() == "varchar_ops")
+  if (names.back().ends_with("_pattern_ops") || names.back() == "varchar_ops" || names.back() == kPathsOnly)
     part.operator_class = names.back();
 }
 
@@ -56,13 +70,31 @@ void require_room(const Index& index) {
 
 }  // namespace
 
-void check_key_part(const KeyPart& part) {
-  if (!part.operator_class.empty()) check_operator_class(part.operator_class, part.type);
-  if (part.type == TypeId::kJsonb) throw unsupported("an index on a jsonb value");
-  if (!is_comparable(part.type)) {
+void check_index_method(const PgQuery__IndexStmt& statement) {
+  const std::string_view method = statement.access_method;
+  if (method == "btree") return check_storage_options(NODES(statement, options));
+  if (method != "gin") throw unsupported(fmt::format("index method {}", method));
+  const auto has_order = [](const Node* item) {
+    return item->index_elem->ordering != PG_QUERY__SORT_BY_DIR__SORTBY_DEFAULT ||
+           item->index_elem->nulls_ordering != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT;
+  };
+  if (statement.unique != 0 || statement.n_index_including_params > 0 ||
+      std::ranges::any_of(NODES(statement, index_params), has_order))
+    throw unsupported("UNIQUE, INCLUDE or an order in a gin index");
+  for (const Node* node : NODES(statement, options)) {
+    const std::string_view name = node->def_elem->defname;
+    if (name != "fastupdate" && name != "gin_pending_list_limit")
+      throw SqlError(sqlstate::kInvalidParameterValue, "unrecognized parameter \"{}\"", name);
+  }
+}
+
+void check_key_part(const Index& index, const KeyPart& part) {
+  if (!part.operator_class.empty())
+    (index.inverted ? check_inverted_class : check_operator_class)(part.operator_class, part.type);
+  if (!is_comparable(part.type) || (index.inverted && part.type != TypeId::kJsonb && !is_array(part.type))) {
     throw SqlError(sqlstate::kUndefinedObject,
-                   "data type {} has no default operator class for access method \"btree\"",
-                   type_name(part.type));
+                   "data type {} has no default operator class for access method \"{}\"",
+                   type_name(part.type), index.inverted ? "gin" : "btree");
   }
   if (!is_storable(part.type))
     throw unsupported(fmt::format("an index on a value of type {}", type_name(part.type)));
@@ -93,7 +125,11 @@ KeyPart TableEditor::expression_part(const Node& expression) {
 }
 
 void TableEditor::add_part(Index& index, KeyPart part) {
-  check_key_part(part);
+  check_key_part(index, part);
+  if (holds_composites(part.type) && find_user_type(change_.catalog(), definer_of_row(part.type)) == nullptr)
+    throw unsupported("an index on the row of a table or a view");
+  if (part.type == TypeId::kJsonb || is_newly_storable(part.type))
+    require_upgraded_shard(change_.runtime, "an index on this type");
   require_room(index);
   if (index.constraint_oid != 0 && std::ranges::count(index.parts, part.column, &KeyPart::column) > 0)
     throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" appears twice in a key",
@@ -196,7 +232,8 @@ void TableEditor::adopt_index(const PgQuery__Constraint& constraint) {
 Index& TableEditor::add_index(const PgQuery__IndexStmt& statement) {
   Index index{.name = statement.idxname,
               .unique = statement.unique != 0,
-              .nulls_not_distinct = statement.nulls_not_distinct != 0};
+              .nulls_not_distinct = statement.nulls_not_distinct != 0,
+              .inverted = std::string_view(statement.access_method) == "gin"};
   std::vector<std::string> headings;
   for (const Node* node : NODES(statement, index_params)) {
     const PgQuery__IndexElem& item = *node->index_elem;
@@ -204,7 +241,7 @@ Index& TableEditor::add_index(const PgQuery__IndexStmt& statement) {
     KeyPart part = item.expr != nullptr ? expression_part(*item.expr) : column_part(item.name);
     part.order = key_order(item.ordering, item.nulls_ordering);
     if (item.n_collation > 0) named_collation(part.type, strings_of(NODES(item, collation)).back());
-    set_operator_class(part, strings_of(NODES(item, opclass)));
+    set_operator_class(index, part, strings_of(NODES(item, opclass)));
     add_part(index, std::move(part));
     headings.push_back(item.expr != nullptr ? column_heading(*item.expr) : item.name);
     if (headings.back() == "?column?") headings.back() = "expr";

@@ -30,7 +30,10 @@ class Backfill {
   void run() {
     load();
     must(fault_point("index.loaded"));
+    Bytes settled;
     for (doubtful_.finish(); doubtful_.next();) {
+      if (doubtful_.record().key == settled) continue;
+      settled = doubtful_.record().key;
       const txn::Savepoint unlocked = runtime_.transaction.savepoint();
       while (!settle(doubtful_.record().key)) runtime_.check_interrupts();
       must(runtime_.transaction.rollback_to(unlocked));
@@ -92,16 +95,22 @@ class Backfill {
     arena_.reset();
     decoder_.decode(row_, values_.data(), arena_);
     EvalContext context{&runtime_, &arena_, values_.data()};
-    entry_.build(index_, context, row_key);
-    if (!entry_.present) return true;
+    bool has_all = true;
+    entries_.for_each(index_, context, row_key, [&](const IndexEntry& entry) {
+      has_all = has_all && supply(snapshot, entry, row_key);
+    });
+    return has_all;
+  }
+
+  bool supply(const txn::Snapshot& snapshot, const IndexEntry& entry, ByteView row_key) {
     // The session does the waiting, so that it can be cancelled and deadlocks are seen.
-    if (must(session.get_newest(snapshot, index_.tree, entry_.key, found_))) {
+    if (must(runtime_.transaction.get_newest(snapshot, index_.tree, entry.key, found_))) {
       if (row_key_of(index_, found_) == row_key) return true;
-      throw duplicate_in_build(runtime_, table_, index_, entry_.key);
+      throw duplicate_in_build(runtime_, table_, index_, entry.key);
     }
     loader_.begin();
     const txn::Insertion outcome =
-        must(loader_.try_insert(must(loader_.snapshot()), index_.tree, entry_.key, entry_.value));
+        must(loader_.try_insert(must(loader_.snapshot()), index_.tree, entry.key, entry.value));
     must(loader_.commit());
     return outcome == txn::Insertion::kDone;
   }
@@ -115,7 +124,7 @@ class Backfill {
   std::vector<Value> values_;
   txn::Row row_;
   txn::Row found_;
-  IndexEntry entry_;
+  RowEntries entries_{runtime_.memory};
   Arena arena_;
   std::size_t unawaited_bytes_ = 0;
   Lsn last_mark_;

@@ -90,7 +90,7 @@ StoredExpr bind_filter(Runtime& runtime, const Table& table, const Node& conditi
   if (any_node(*bound, calls_routine)) throw unsupported("a user's function in a publication's WHERE");
   // It is evaluated long afterwards, without a catalog.
   const auto needs_catalog = [&](const Expr& node) {
-    return calls_routine(node) || is_user_type(node.type.id) || is_oid(node.type.id) ||
+    return calls_routine(node) || node.type.oid() >= kFirstUserOid || is_oid(node.type.id) ||
            function_name(node) == kDomainCheck ||
            (node.kind == ExprKind::kColumn && table.columns[node.index].domain != 0);
   };

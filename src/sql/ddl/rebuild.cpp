@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/inverted_entries.h"
 #include "sql/exec/table_writer.h"
 #include "sql/spill/sorter.h"
 
@@ -163,15 +164,27 @@ void rewrite_rows(Runtime& runtime, const Table& before, const Table& after, std
     runtime.mode.newer_tables.push_back(after.tree);
 }
 
+void RowEntries::for_each(const Index& index, EvalContext& context, ByteView row_key,
+                          const std::function<void(const IndexEntry&)>& visit) {
+  if (!index.inverted) {
+    entry_.build(index, context, row_key);
+    if (entry_.present) visit(entry_);
+    return;
+  }
+  keys_.set_to_entries(index, context, row_key);
+  for (const ByteView key : keys_.all()) {
+    entry_.key = key;
+    visit(entry_);
+  }
+}
+
 void for_each_entry(Runtime& runtime, const txn::Snapshot& snapshot, const Table& table, const Index& index,
                     const std::function<void(const IndexEntry&)>& visit) {
   std::vector<bool> wanted(table.columns.size());
   mark_indexed_columns(index, wanted);
-  IndexEntry entry;
-  for_each_row(runtime, snapshot, table, RowDecoder(table, wanted), [&](EvalContext& context, ByteView key) {
-    entry.build(index, context, key);
-    if (entry.present) visit(entry);
-  });
+  RowEntries entries(runtime.memory);
+  for_each_row(runtime, snapshot, table, RowDecoder(table, wanted),
+               [&](EvalContext& context, ByteView key) { entries.for_each(index, context, key, visit); });
 }
 
 void build_index(Runtime& runtime, const Table& table, const Index& index) {

@@ -2,6 +2,7 @@
 // Writers must be locked out, or already obey what is being verified.
 #pragma once
 
+#include "sql/catalog/inverted_entries.h"
 #include "sql/catalog/rows.h"
 #include "sql/ddl/schema_change.h"
 
@@ -28,5 +29,17 @@ void for_each_entry(Runtime& runtime, const txn::Snapshot& snapshot, const Table
 
 // Fills the index's empty tree.
 void build_index(Runtime& runtime, const Table& table, const Index& index);
+
+// The entries that a row has in one index, of either kind.
+class RowEntries {
+ public:
+  explicit RowEntries(MemoryAccount* account) : keys_(account) {}
+  void for_each(const Index& index, EvalContext& context, ByteView row_key,
+                const std::function<void(const IndexEntry&)>& visit);
+
+ private:
+  IndexEntry entry_;
+  Terms keys_;
+};
 
 }  // namespace tideline::sql

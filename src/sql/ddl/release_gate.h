@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "sql/types/type.h"
 
 namespace tideline::txn {
 class Transaction;
@@ -21,5 +22,10 @@ void require_upgraded_shard(Runtime& runtime, std::string_view command);
 // The same outside a session. True if it has changed the catalog.
 [[nodiscard]] Result<bool> mark_shard_upgraded(Engine& engine, txn::Transaction& transaction,
                                                const Catalog& catalog);
+
+// Whether 0.4.0 has no columns or keys of it.
+[[nodiscard]] inline bool is_newly_storable(TypeId type) {
+  return is_array(type) || is_composite(type) || is_bits(type) || is_network(type) || type == TypeId::kTime;
+}
 
 }  // namespace tideline::sql

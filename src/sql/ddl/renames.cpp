@@ -30,6 +30,9 @@ void rename_column(Table& table, const std::string& from, const std::string& to)
   const auto write_again = [&](StoredExpr& expr, RowNames rows = RowNames::kNone) {
     if (expr) expr.text = deparse(*expr.bound, names, false, nullptr, rows);
   };
+  for (Column& each : table.columns) {
+    if (each.generated) write_again(each.default_value);
+  }
   for (Check& check : table.checks) write_again(check.condition);
   for (Trigger& trigger : table.triggers) write_again(trigger.condition, RowNames::kOldAndNew);
   for (Membership& membership : table.memberships) write_again(membership.filter);

@@ -152,7 +152,9 @@ void release_table(SchemaChange& change, Oid oid, Oid routine) {
   };
   Table table = *before;
   for (Column& column : table.columns) {
-    if (column.default_value.bound && calls_it(*column.default_value.bound)) column.default_value = {};
+    if (!column.default_value.bound || !calls_it(*column.default_value.bound)) continue;
+    if (column.generated) throw unsupported("a CASCADE that would drop a generated column");
+    column.default_value = {};
   }
   std::erase_if(table.checks, [&](const Check& check) { return calls_it(*check.condition.bound); });
   std::erase_if(table.triggers, [&](const Trigger& trigger) {
@@ -193,6 +195,11 @@ void drop_routine(SchemaChange& change, Oid oid, bool cascade) {
   release_routines(change, oid, name, cascade);
 }
 
+void refuse_aggregate(const Routine& routine) {
+  if (routine.is_aggregate())
+    throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is an aggregate function", routine.name);
+}
+
 void drop(SchemaChange& change, const Node& node) {
   const PgQuery__DropStmt& statement = *node.drop_stmt;
   std::set<Oid, std::greater<>> doomed;  // One whose default calls another is mostly the newer.
@@ -202,6 +209,7 @@ void drop(SchemaChange& change, const Node& node) {
     try {
       named.push_back(
           lock_routine(change, *object->object_with_args, statement.remove_type, txn::LockMode::kExclusive));
+      if (statement.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION) refuse_aggregate(named.back());
       doomed.insert(named.back().oid);
     } catch (const SqlError& error) {
       const bool is_missing = error.state == sqlstate::kUndefinedFunction ||
@@ -220,6 +228,7 @@ void drop(SchemaChange& change, const Node& node) {
 void alter(SchemaChange& change, const Node& node) {
   const PgQuery__AlterFunctionStmt& statement = *node.alter_function_stmt;
   Routine routine = lock_routine(change, *statement.func, statement.objtype);
+  refuse_aggregate(routine);
   const Routine before = routine;
   apply_routine_options(change, routine, NODES(statement, actions));
   require_same_entries(change, before, routine);
@@ -274,7 +283,9 @@ void require_same_entries(SchemaChange& change, const Routine& before, const Rou
   const auto meaning = [](const Routine& of) {
     return std::tie(of.language, of.body, of.strict, of.settings, of.volatility);
   };
-  if (before.volatility != Volatility::kImmutable || meaning(before) == meaning(after)) return;
+  if (before.volatility != Volatility::kImmutable ||
+      (meaning(before) == meaning(after) && !before.is_aggregate()))
+    return;
   change.lock(before.oid, txn::LockMode::kExclusive);
   require_no_index_on(change, callers_of(change.runtime, change.catalog(), before));
 }
@@ -289,10 +300,11 @@ void require_no_index_calls_into(SchemaChange& change, Oid schema) {
 
 bool names_routines(PgQuery__ObjectType kind) {
   return kind == PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION || kind == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE ||
-         kind == PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE;
+         kind == PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE || kind == PG_QUERY__OBJECT_TYPE__OBJECT_AGGREGATE;
 }
 
 bool is_of_kind(const Routine& routine, PgQuery__ObjectType kind) {
+  if (kind == PG_QUERY__OBJECT_TYPE__OBJECT_AGGREGATE) return routine.is_aggregate();
   return kind != (routine.is_procedure ? PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION
                                        : PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE);
 }
@@ -329,6 +341,9 @@ std::optional<Definition> routine_statement(const Node& statement) {
   if (NODE_IS(statement, CREATE_FUNCTION_STMT))
     return {{statement.create_function_stmt->is_procedure != 0 ? "CREATE PROCEDURE" : "CREATE FUNCTION",
              create_routine}};
+  if (NODE_IS(statement, DEFINE_STMT) &&
+      statement.define_stmt->kind == PG_QUERY__OBJECT_TYPE__OBJECT_AGGREGATE)
+    return {{"CREATE AGGREGATE", create_aggregate}};
   if (NODE_IS(statement, ALTER_FUNCTION_STMT))
     return {{"ALTER " + word_for(statement.alter_function_stmt->objtype), alter}};
   if (!names_routines(subject_of(statement))) return std::nullopt;

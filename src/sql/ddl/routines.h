@@ -11,6 +11,12 @@ namespace tideline::sql {
 // Nothing for a statement on another kind of object.
 [[nodiscard]] std::optional<Definition> routine_statement(const Node& statement);
 void create_routine(SchemaChange& change, const Node& node);
+void create_aggregate(SchemaChange& change, const Node& node);
+// The first and the last step of both.
+[[nodiscard]] Routine begin_routine(SchemaChange& change, NodeList written_name, NodeList parameters,
+                                    bool is_procedure);
+void save_new_routine(SchemaChange& change, Routine& routine, bool may_replace);
+void set_parallel_safety(Routine& routine, const PgQuery__DefElem& option);
 // Those that CREATE and ALTER have in common.
 void apply_routine_options(SchemaChange& change, Routine& routine, NodeList options);
 // Throws 0A000 if that may change what an index holds for its rows.
@@ -23,7 +29,7 @@ void claim_signature(SchemaChange& change, const Routine& routine);
 // As a parameter's: with %TYPE, and without a modifier.
 [[nodiscard]] NamedType parameter_type(Runtime& runtime, const PgQuery__TypeName& written);
 
-// FUNCTION, PROCEDURE or ROUTINE.
+// FUNCTION, PROCEDURE, AGGREGATE or ROUTINE.
 [[nodiscard]] bool names_routines(PgQuery__ObjectType kind);
 [[nodiscard]] bool is_of_kind(const Routine& routine, PgQuery__ObjectType kind);
 // A copy to edit, which the user must own.

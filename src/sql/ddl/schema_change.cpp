@@ -7,6 +7,7 @@
 #include "sql/catalog/given_numbers.h"
 #include "sql/catalog/lock_numbers.h"
 #include "sql/catalog/view.h"
+#include "sql/ddl/release_gate.h"
 #include "sql/plan/planner.h"
 #include "sql/types/text.h"
 
@@ -209,12 +210,38 @@ void SchemaChange::rely_on_others(const Object& object, std::set<Oid> relations)
   }
 }
 
+namespace {
+
+// A stored row keeps its fields' names and types. So a table's row, which ALTER TABLE changes, cannot be
+// stored, nor a field that ALTER DOMAIN would have to test.
+bool has_fixed_fields(const Catalog& catalog, TypeId type) {
+  if (!holds_composites(type)) return true;
+  std::set<Oid> seen = {definer_of_row(type)};
+  for (std::vector<Oid> waiting(seen.begin(), seen.end()); !waiting.empty();) {
+    const UserType* composite = find_user_type(catalog, waiting.back());
+    waiting.pop_back();
+    if (composite == nullptr) return false;
+    for (const CompositeField& field : composite->attributes) {
+      if (field.domain != 0 || !is_storable(field.type.id)) return false;
+      if (holds_composites(field.type.id) && seen.insert(definer_of_row(field.type.id)).second)
+        waiting.push_back(definer_of_row(field.type.id));
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
 NamedType SchemaChange::use_type(const PgQuery__TypeName& name) {
   const NamedType named = bind_type(name, runtime);
-  if (!is_storable(named.type.id))
+  const TypeId type = named.type.id;
+  if (!is_storable(type) || !has_fixed_fields(catalog(), type))
     throw unsupported(fmt::format("a column of type {}", type_name(named.type, &runtime)), name.location);
-  rely_on(named.domain);
-  rely_on(named.type.oid());
+  if (is_newly_storable(type))
+    require_upgraded_shard(runtime, fmt::format("storing type {}", type_name(type, &runtime)));
+  std::set<Oid> definers;
+  add_definer_of(named, definers);
+  for (const Oid definer : definers) rely_on(definer);
   return named;
 }
 

@@ -143,6 +143,10 @@ void TableEditor::bind_again(Check& check) {
 void TableEditor::bind_again() {
   bind_indexes_again();
   for (Check& check : table_.checks) bind_again(check);
+  for (Column& column : table_.columns) {
+    if (column.generated && column.default_value)
+      set_generation(column, ParsedExpression(column.default_value.text).node());
+  }
   for (Trigger& trigger : table_.triggers) {
     if (trigger.condition)
       set_condition(trigger, ParsedExpression(trigger.condition.text).node(), table_, change_.runtime);
@@ -179,7 +183,7 @@ void TableEditor::bind_indexes_again() {
       const KeyPart bound = expression_part(ParsedExpression(part.expression.text).node());
       std::tie(part.column, part.type, part.expression) =
           std::tie(bound.column, bound.type, bound.expression);
-      check_key_part(part);
+      check_key_part(index, part);
     }
   }
 }
@@ -207,7 +211,7 @@ void TableEditor::add_constraint(const PgQuery__Constraint& constraint, const ch
     case PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN:
       return written_keys_.push_back({constraint, column});
     case PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED:
-      throw unsupported("a generated column", constraint.location);
+      return generate_column(require_column(table_, column), *constraint.raw_expr);
     case PG_QUERY__CONSTR_TYPE__CONSTR_EXCLUSION:
       throw unsupported("an EXCLUDE constraint", constraint.location);
     default:

@@ -23,6 +23,9 @@ class TableEditor {
   void drop_identity(std::uint16_t column, bool missing_ok);
   void alter_identity(std::uint16_t column, NodeList options);
 
+  // In generated_columns.cpp.
+  void drop_generation(std::uint16_t index, bool missing_ok);
+
   // In table_editor.cpp.
   void add_column_constraints(const PgQuery__ColumnDef& definition);
   void add_constraint(const PgQuery__Constraint& constraint) { add_constraint(constraint, nullptr); }
@@ -75,6 +78,10 @@ class TableEditor {
   ExprPtr bind_conversion(std::uint16_t column, const Column& retyped, const Node* using_clause);
   void retype_dependents(std::uint16_t column, Type old_type, bool keeps_values);
   [[nodiscard]] Sequence identity_sequence(std::uint16_t column);
+
+  void set_generation(Column& column, const Node& expression);
+  void generate_column(std::uint16_t index, const Node& expression);
+  [[nodiscard]] std::optional<std::uint16_t> generated_from(std::uint16_t source) const;
 
   void add_key(const PgQuery__Constraint& constraint, const std::vector<std::string>& columns);
   void adopt_index(const PgQuery__Constraint& constraint);
@@ -131,7 +138,9 @@ void check_storage_options(NodeList options, bool of_table = false);
 // Refuses those that PostgreSQL keeps for itself, so that a dump loads there.
 void check_column_name(std::string_view name);
 // Throws unless the part's type can be indexed, by its operator class if it names one.
-void check_key_part(const KeyPart& part);
+void check_key_part(const Index& index, const KeyPart& part);
+// Of CREATE INDEX: its method, and what goes with that.
+void check_index_method(const PgQuery__IndexStmt& statement);
 
 // For an index's expression or predicate, if there is one.
 void require_immutable(const StoredExpr& expr);

@@ -39,6 +39,7 @@ Pass pass_of(const PgQuery__AlterTableCmd& command) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
       return Pass::kDrop;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
@@ -87,6 +88,8 @@ void apply(SchemaChange& change, TableEditor& editor, const PgQuery__AlterTableC
       return editor.validate_constraint(command.name);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint:
       return editor.alter_constraint(*command.def->constraint);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+      return editor.drop_generation(require_column(table, command.name), command.missing_ok != 0);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
       return editor.drop_identity(require_column(table, command.name), command.missing_ok != 0);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:
@@ -138,10 +141,7 @@ std::optional<TableEditor> edit_for_index(SchemaChange& change, const PgQuery__I
   refuse_other_fields(statement.base, {"idxname", "relation", "access_method", "index_params",
                                        "index_including_params", "options", "where_clause", "unique",
                                        "nulls_not_distinct", "if_not_exists", "concurrent"});
-  if (std::string_view(statement.access_method) != "btree") {
-    throw unsupported(fmt::format("index method {}", statement.access_method));
-  }
-  check_storage_options(NODES(statement, options));
+  check_index_method(statement);
   Table table = change.lock_table({change.runtime, *statement.relation}, txn::LockMode::kBlockWrites);
   change.require_owner(table, "table");
   if (!change.may_create_in(table.schema, statement.idxname, statement.if_not_exists != 0))

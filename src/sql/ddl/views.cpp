@@ -45,7 +45,10 @@ void name_columns(Runtime& runtime, View& view, const std::vector<OutputColumn>&
     if (i == view.columns.size()) {
       if (std::ranges::count(view.columns, name, &ViewColumn::name) > 0)
         throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
-      if (holds_composites(given[i].type.id)) throw unsupported("a row as a column of a view");
+      if (const TypeId type = given[i].type.id;
+          holds_composites(type) &&
+          find_user_type(*runtime.latest_catalog(), definer_of_row(type)) == nullptr)
+        throw unsupported("a row that is of no composite type as a column of a view");
       view.columns.push_back({name, given[i].type});
     } else if (view.columns[i].name != name ||
                !view.columns[i].takes(

@@ -64,6 +64,7 @@ class Insert final : public Operator {
 
   bool insert_next() {
     while (const auto row = next_row()) {
+      if (plan_.xmax) slots()[*plan_.xmax] = Value::integer(0);
       if (!plan_.on_conflict) {
         writer_.insert(*row);
       } else if (!upsert(*plan_.on_conflict, *row)) {
@@ -145,6 +146,7 @@ class Insert final : public Operator {
     const txn::Outcome outcome = updater.update(existing_);
     if (outcome == txn::Outcome::kOwnWrite) throw overtaken();
     if (outcome != txn::Outcome::kDone) return false;
+    if (plan_.xmax) slots()[*plan_.xmax] = Value::integer(1);
     if (execution().runs_statements && execution().has_inner_writes)
       ChangedRows::of(execution()).add(ChangedRows::name_of(*plan_.table, existing_.key));
     return true;

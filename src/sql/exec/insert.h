@@ -29,6 +29,7 @@ struct InsertPlan {
   std::optional<ConflictAction> on_conflict;
   bool returns_rows = false;
   const RowOrigin* origin = nullptr;
+  std::optional<Slot> xmax;  // Gets 0 for a row that was inserted, and 1 for one that was updated.
 };
 
 [[nodiscard]] OperatorPtr make_insert(Slots& slots, OperatorPtr input, InsertPlan plan);

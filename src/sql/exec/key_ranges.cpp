@@ -23,7 +23,7 @@ bool AccessPath::all_values(const std::function<bool(const ExprPtr&)>& test) con
                                                                                   : part.value);
   };
   return std::ranges::all_of(parts, part_passes) && passes(lower.value) && passes(upper.value) &&
-         passes(pattern);
+         passes(pattern) && std::ranges::all_of(searches, passes, &Search::value);
 }
 
 KeyRanges::KeyRanges(Slots& slots, const AccessPath& path, Seek seek)

@@ -24,6 +24,24 @@ struct AccessPath {
     Kind kind;
     ExprPtr value;
   };
+  // A condition by which an inverted index finds rows. It may find too many.
+  struct Search {
+    enum Kind : std::uint8_t {
+      kContains,
+      kOverlaps,
+      kWithin,
+      kEquals,
+      kHasKey,
+      kHasAnyKey,
+      kHasAllKeys,
+      kPathExists,
+      kPathMatches
+    };
+    Kind kind;
+    std::size_t part;
+    ExprPtr value;
+    ExprPtr condition;
+  };
   struct Bound {
     ExprPtr value;
     bool inclusive = false;
@@ -46,6 +64,8 @@ struct AccessPath {
   Bound lower;
   Bound upper;
   ExprPtr pattern;
+  std::vector<Search> searches;  // Only these restrict an inverted index.
+
   Direction direction = Direction::kForward;  // Backward only with one range.
   bool whole_keys = false;                    // Each key is complete, and so has at most one row.
   bool index_only = false;                    // The index's entries hold every wanted column.

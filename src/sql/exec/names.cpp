@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/exec/runtime.h"
+#include "sql/expr/function.h"
 #include "sql/parser/parser.h"
 #include "sql/system/objects.h"
 #include "sql/types/text.h"
@@ -126,6 +127,7 @@ std::optional<std::string> Runtime::name_of_object(TypeId kind, Oid object) cons
   const Catalog& catalog = *frame_->view_.catalog;
   if (kind == TypeId::kRegproc || kind == TypeId::kRegprocedure) return routine_name(kind, object);
   if (kind == TypeId::kRegtype) {
+    if (const TypeId type{object}; is_polymorphic(type) && type != kAnyType) return type_name(type);
     const bool is_row = object >= kFirstRowType && is_composite(TypeId{object});
     const Oid definer = is_row ? definer_of_row(TypeId{object}) : object;
     if (const UserType* type = sql::find_user_type(catalog, definer)) {

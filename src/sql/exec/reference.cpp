@@ -97,6 +97,7 @@ std::size_t Reference::searchable_parts(const Index& index) const {
 void Reference::choose_child_index() {
   std::pair<std::size_t, std::size_t> best;
   for (const Index& index : child_.indexes) {
+    if (index.inverted) continue;
     std::pair<std::size_t, std::size_t> merit(searchable_parts(index), 0);
     for (const KeyPart& part : std::span(index.parts).first(merit.first))
       merit.second = std::max(merit.second, position_of(part.column));

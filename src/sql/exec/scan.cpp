@@ -38,6 +38,7 @@ TableScan::TableScan(Slots& slots, const TableSlots& source, AccessPath path, Ex
       row_fetch_(decoder_.fetch()),
       entry_fetch_(secondary_ ? txn::Fetch::kValues : row_fetch_),
       ranges_(slots, path_, [this](txn::KeyRange range) { return first_key(range); }) {
+  if (!path_.searches.empty()) search_ = std::make_unique<InvertedSearch>(slots, path_);
   if (path_.index_only) entry_decoder_.emplace(table_, *path_.index, source.wanted);
 }
 
@@ -69,6 +70,7 @@ void TableScan::open() {
     open_cursor(*confined_);
     return cursor_->expect_to_read_all();
   }
+  if (search_) return search_->open();
   cursor_.reset();
   ranges_.open();
   has_more_ranges_ = open_next_range() && !path_.has_one_range();
@@ -106,6 +108,12 @@ txn::Row* TableScan::next_entry() {
   return nullptr;
 }
 
+std::optional<ByteView> TableScan::next_row_key() {
+  if (search_) return search_->next();
+  const txn::Row* entry = next_entry();
+  return entry != nullptr ? std::optional(row_key_of(*path_.index, *entry)) : std::nullopt;
+}
+
 // The window grows, so that a scan that stops early has read little in vain.
 void TableScan::read_entries_ahead() {
   const std::size_t window = std::clamp(4 * keys_ahead_.size(), kFirstWindow, kLargestWindow);
@@ -113,8 +121,10 @@ void TableScan::read_entries_ahead() {
   rows_ahead_.reset();
   ahead_arena_.reset();
   next_ahead_ = 0;
-  for (const txn::Row* entry = nullptr; keys_ahead_.size() < window && (entry = next_entry()) != nullptr;) {
-    keys_ahead_.push_back(ahead_arena_.copy(row_key_of(*path_.index, *entry)));
+  while (keys_ahead_.size() < window) {
+    const std::optional<ByteView> key = next_row_key();
+    if (!key) break;
+    keys_ahead_.push_back(ahead_arena_.copy(*key));
   }
   if (keys_ahead_.size() > 1)
     rows_ahead_ =
@@ -166,6 +176,7 @@ void TableScan::close() noexcept {
   rows_ahead_.reset();
   cursor_memory_.release();
   ranges_.close();
+  if (search_) search_->close();
   release_large_buffers(entry_);
   release_large_buffers(fetched_);
 }

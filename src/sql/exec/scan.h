@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "sql/catalog/rows.h"
+#include "sql/exec/inverted_search.h"
 #include "sql/exec/key_ranges.h"
 
 namespace tideline::sql {
@@ -50,6 +51,7 @@ class TableScan final : public Operator {
   void open_cursor(txn::KeyRange range);
   bool hands_over(ByteView next_key);
   txn::Row* next_entry();
+  std::optional<ByteView> next_row_key();
   bool read_row();
   bool read_row_of_entry();
   void read_entries_ahead();
@@ -71,6 +73,7 @@ class TableScan final : public Operator {
   bool met_versions_on_disk_ = false;  // By the cursor that has ended.
 
   KeyRanges ranges_;
+  std::unique_ptr<InvertedSearch> search_;  // In their place, for an inverted index.
   bool has_more_ranges_ = false;
   bool key_pending_ = false;
   std::optional<txn::Cursor> cursor_;

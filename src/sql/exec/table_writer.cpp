@@ -66,16 +66,19 @@ TableWriter::TableWriter(Execution& execution, const Table& table, Trigger::Flag
   if (table.calls_routines) execution.runs_statements = true;
   for (std::size_t i = 0; i < table.columns.size(); ++i) {
     if (table.columns[i].not_null) required_columns_.push_back(static_cast<std::uint16_t>(i));
-    if (table.columns[i].domain != 0) domain_columns_.push_back(static_cast<std::uint16_t>(i));
+    if (table.columns[i].domain != 0 && !table.columns[i].generated)
+      domain_columns_.push_back(static_cast<std::uint16_t>(i));
   }
   updated_domain_columns_ = domain_columns_;
   for (const Index& index : table.secondary_indexes()) {
     transaction().leave_out_of_summaries(index.tree);
     execution.written_indexes.push_back(index.tree);
+    if (index.inverted) inverted_indexes_.push_back(&index);
   }
 }
 
-void TableWriter::limit_updates_to(const std::vector<bool>& assigned) {
+void TableWriter::limit_updates_to(std::vector<bool> assigned) {
+  regenerated_.limit_to(assigned);
   std::erase_if(updated_domain_columns_, [&](std::uint16_t column) { return !assigned[column]; });
   find_affected_indexes(assigned);
   if (!key_may_change_ && assigned_keys_.empty()) update_lock_ = txn::RowLock::kNoKeyUpdate;
@@ -83,6 +86,7 @@ void TableWriter::limit_updates_to(const std::vector<bool>& assigned) {
   std::vector<bool> changed = assigned;
   if (fires_before_row(Trigger::kUpdate)) {
     changed.assign(changed.size(), true);
+    regenerated_.limit_to(changed);
     find_affected_indexes(changed);
   }
   for (const auto& listener : listeners_) listener->limit_updates_to(changed);
@@ -126,6 +130,7 @@ txn::Outcome TableWriter::lock_and_fire(Trigger::Flags operation, txn::Row& stor
   const bool updates = operation == Trigger::kUpdate;
   arena_.reset();
   if (updates) check_domains(after, updated_domain_columns_);
+  if (updates) regenerated_.clear(after);
   const txn::Outcome outcome = must(transaction().lock(execution_.snapshot, table_.tree, stored,
                                                        updates ? update_lock_ : txn::RowLock::kUpdate));
   if (outcome != txn::Outcome::kDone) return outcome;
@@ -187,16 +192,59 @@ void TableWriter::build_entry(IndexEntry& entry, const Index& index, const Value
 // An unfinished index may have older rows that cannot have an entry. They must remain free to change.
 void TableWriter::build_old_entry(const Index& index, const Value* row, ByteView row_key) {
   try {
-    build_entry(old_entry_, index, row, row_key);
+    if (index.inverted) {
+      old_inverted_keys_.set_to_entries(index, {&execution_.runtime(), &arena_, row}, row_key);
+    } else {
+      build_entry(old_entry_, index, row, row_key);
+    }
   } catch (const SqlError& error) {
     if (index.is_valid() || !error.follows_from_values()) throw;
     old_entry_.present = false;
+    old_inverted_keys_.clear();
   }
   if (!index.is_valid() && old_entry_.key.size() > kMaxKeyBytes) old_entry_.present = false;
 }
 
-// False if a partial index has no entry for the row.
+void TableWriter::for_each_change(const Index& index, KeyedRow before, KeyedRow after, const auto& write) {
+  if (index.inverted) [[unlikely]]
+    return for_each_inverted_change(index, before, after, write);
+  old_entry_.present = entry_.present = false;
+  if (before.values != nullptr) build_old_entry(index, before.values, before.key);
+  if (after.values != nullptr) build_entry(entry_, index, after.values, after.key);
+  if (!entry_.same_as(old_entry_)) write();
+}
+
+void TableWriter::for_each_inverted_change(const Index& index, KeyedRow before, KeyedRow after,
+                                           const std::function<void()>& write) {
+  old_inverted_keys_.clear();
+  inverted_keys_.clear();
+  if (before.values != nullptr) build_old_entry(index, before.values, before.key);
+  if (after.values != nullptr)
+    inverted_keys_.set_to_entries(index, {&execution_.runtime(), &arena_, after.values}, after.key);
+  const auto write_surplus = [&](IndexEntry& entry, const Terms& own, const Terms& others) {
+    old_entry_.present = entry_.present = false;
+    entry.present = true;
+    entry.value.clear();
+    for (const ByteView key : own.all()) {
+      execution_.tick();
+      if (std::ranges::binary_search(others.all(), key)) continue;
+      if (&entry == &old_entry_ && key.size() > kMaxKeyBytes) continue;  // See build_old_entry().
+      entry.key = key;
+      write();
+    }
+  };
+  write_surplus(old_entry_, old_inverted_keys_, inverted_keys_);
+  write_surplus(entry_, inverted_keys_, old_inverted_keys_);
+}
+
+void TableWriter::insert_inverted(const Value* row) {
+  for (const Index* index : inverted_indexes_)
+    for_each_inverted_change(*index, {}, {row, key_}, [&] { insert_or_fail(*index); });
+}
+
+// False if a partial index has no entry for the row. Those of an inverted index come later.
 bool TableWriter::prepare_entry(const Index& index, const Value* row) {
+  if (index.inverted) return false;
   if (!index.primary) build_entry(entry_, index, row, key_);
   return index.primary || entry_.present;
 }
@@ -249,12 +297,14 @@ void TableWriter::insert(const Value* row) {
   for (const Index& index : table_.indexes) {
     if (prepare_entry(index, row)) insert_or_fail(index);
   }
+  insert_inverted(row);
   notes_.add({.action = action::kInsert, .key = key_, .value = value_});
   report_insertion(row);
 }
 
 bool TableWriter::insert_unless_taken(const Value* row, Arbiters arbiters, txn::Row& existing) {
   if (!insert_unless_arbitrated(row, arbiters, existing)) return false;
+  insert_inverted(row);
   notes_.add({.action = action::kInsert, .key = key_, .value = value_});
   report_insertion(row);
   return true;
@@ -311,6 +361,7 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, Value* a
     const txn::Outcome outcome = lock_and_fire(Trigger::kUpdate, stored, before, after);
     if (outcome != txn::Outcome::kDone) return outcome;
   }
+  regenerated_.fill(after);
   prepare(after, updated_domain_columns_, key_may_change_);
   require_no_new_children(execution_, table_);
   const bool moves = key_may_change_ && key_ != stored.key;
@@ -326,9 +377,8 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, Value* a
   if (moves) insert_or_fail(table_.indexes[0]);
   notes_.add({action::kUpdate, moves ? key_ : stored.key, moves ? stored.key : ByteView(), value_}, before);
   for (const Index* index : updated_indexes_) {
-    build_old_entry(*index, before, old_key_);
-    build_entry(entry_, *index, after, moves ? key_ : old_key_);
-    if (!entry_.same_as(old_entry_)) replace_entry(*index, old_key_);
+    for_each_change(*index, {before, old_key_}, {after, moves ? key_ : old_key_},
+                    [&] { replace_entry(*index, old_key_); });
   }
   report([&] {
     return RowChange{before, after, moves ? key_ : stored.key, RowChange::Kind::kUpdate, moves, own};
@@ -346,11 +396,8 @@ txn::Outcome TableWriter::erase(txn::Row& stored, const Value* before) {
   if (outcome != txn::Outcome::kDone) return unless_overtaken(Trigger::kDelete, outcome);
   notes_.add({action::kDelete, stored.key}, before);
   arena_.reset();
-  entry_.present = false;
-  for (const Index& index : table_.secondary_indexes()) {
-    build_old_entry(index, before, stored.key);
-    replace_entry(index, stored.key);
-  }
+  for (const Index& index : table_.secondary_indexes())
+    for_each_change(index, {before, stored.key}, {}, [&] { replace_entry(index, stored.key); });
   report([&] { return RowChange{.before = before, .key = stored.key, .kind = RowChange::Kind::kErase}; });
   return outcome;
 }
@@ -411,39 +458,34 @@ TableWriter::Deferred& TableWriter::deferred() {
   return *deferred_;
 }
 
+void TableWriter::defer_changes(const Index& index, KeyedRow before, KeyedRow after) {
+  for_each_change(index, before, after, [&] {
+    auto& [rows, entries] = deferred();
+    const bool stays = entry_.present && old_entry_.present && entry_.key == old_entry_.key;
+    if (!stays) entries.propose(rows.size(), index, old_entry_, txn::BatchWrite::kErase);
+    entries.propose(rows.size(), index, entry_, stays ? txn::BatchWrite::kUpdate : txn::BatchWrite::kInsert);
+  });
+}
+
 void TableWriter::defer_insert(const Value* row) {
-  auto& [rows, entries] = deferred();
   prepare(row, domain_columns_, true);
-  for (const Index& index : table_.secondary_indexes()) {
-    build_entry(entry_, index, row, key_);
-    entries.propose(rows.size(), index, entry_, txn::BatchWrite::kInsert);
-  }
-  rows.add(txn::BatchWrite::kInsert, key_, value_);
+  for (const Index& index : table_.secondary_indexes()) defer_changes(index, {}, {row, key_});
+  deferred().rows.add(txn::BatchWrite::kInsert, key_, value_);
   report_insertion(row);
 }
 
-void TableWriter::defer_update(const txn::Row& stored, const Value* before, const Value* after) {
-  auto& [rows, entries] = deferred();
+void TableWriter::defer_update(const txn::Row& stored, const Value* before, Value* after) {
+  regenerated_.fill(after);
   prepare(after, updated_domain_columns_, false);
-  for (const Index* index : updated_indexes_) {
-    build_entry(old_entry_, *index, before, stored.key);
-    build_entry(entry_, *index, after, stored.key);
-    if (entry_.same_as(old_entry_)) continue;
-    const bool stays = entry_.present && old_entry_.present && entry_.key == old_entry_.key;
-    if (!stays) entries.propose(rows.size(), *index, old_entry_, txn::BatchWrite::kErase);
-    entries.propose(rows.size(), *index, entry_, stays ? txn::BatchWrite::kUpdate : txn::BatchWrite::kInsert);
-  }
-  rows.add(txn::BatchWrite::kUpdate, stored.key, value_, &stored.header);
+  for (const Index* index : updated_indexes_)
+    defer_changes(*index, {before, stored.key}, {after, stored.key});
+  deferred().rows.add(txn::BatchWrite::kUpdate, stored.key, value_, &stored.header);
 }
 
 void TableWriter::defer_erase(ByteView key, const txn::RowHeader& version, const Value* before) {
-  auto& [rows, entries] = deferred();
   arena_.reset();
-  for (const Index& index : table_.secondary_indexes()) {
-    build_entry(old_entry_, index, before, key);
-    entries.propose(rows.size(), index, old_entry_, txn::BatchWrite::kErase);
-  }
-  rows.add(txn::BatchWrite::kErase, key, {}, &version);
+  for (const Index& index : table_.secondary_indexes()) defer_changes(index, {before, key}, {});
+  deferred().rows.add(txn::BatchWrite::kErase, key, {}, &version);
 }
 
 void TableWriter::flush(const WriteBuffer::Fallback& redo) {
@@ -474,6 +516,10 @@ void TableWriter::release_buffers() noexcept {
   if (triggers_) triggers_->release_buffers();
   if (value_.capacity() > 64 * kKiB) Bytes().swap(value_);
   value_memory_.release();
+  generated_.release_buffers();
+  regenerated_.release_buffers();
+  inverted_keys_.clear();
+  old_inverted_keys_.clear();
   arena_.reset();
   domains_.reset();
 }

@@ -2,8 +2,10 @@
 // its listeners.
 #pragma once
 
+#include "sql/catalog/inverted_entries.h"
 #include "sql/catalog/rows.h"
 #include "sql/exec/execution.h"
+#include "sql/exec/generated_values.h"
 #include "sql/exec/row_notes.h"
 #include "sql/exec/triggers.h"
 #include "sql/exec/write_batch.h"
@@ -19,7 +21,7 @@ class TableWriter {
   TableWriter(Execution& execution, const Table& table, Trigger::Flags operations);
 
   // Tells update() that only a trigger changes other columns.
-  void limit_updates_to(const std::vector<bool>& assigned);
+  void limit_updates_to(std::vector<bool> assigned);
   // For a row that it may yet update. As in PostgreSQL, it is enough that a key is assigned, whatever the
   // value.
   [[nodiscard]] txn::RowLock update_lock() const { return update_lock_; }
@@ -37,7 +39,9 @@ class TableWriter {
 
   // Once for each new row, before any of the ways to insert it. Triggers may change it, or leave it out.
   [[nodiscard]] bool admit(Value* row) {
-    return !fires_before_row(Trigger::kInsert) || fire_before_insertion(row);
+    if (fires_before_row(Trigger::kInsert) && !fire_before_insertion(row)) return false;
+    generated_.fill(row);
+    return true;
   }
   void insert(const Value* row);
   // Inserts unless one of the unique `arbiters` has the key. Then nothing is written, and `existing`
@@ -55,7 +59,7 @@ class TableWriter {
   [[nodiscard]] bool can_defer_updates() const;
   [[nodiscard]] static bool can_defer_erasures(const Execution& execution, const Table& table);
   void defer_insert(const Value* row);
-  void defer_update(const txn::Row& stored, const Value* before, const Value* after);
+  void defer_update(const txn::Row& stored, const Value* before, Value* after);
   void defer_erase(ByteView key, const txn::RowHeader& version, const Value* before);
   [[nodiscard]] bool wants_flush() const { return deferred_->rows.full(); }
   // Calls `redo` for each row that it cannot write plainly. For an update or an erasure, `redo` must
@@ -74,6 +78,10 @@ class TableWriter {
     TreeId tree;
     ByteView key;
     ByteView value;
+  };
+  struct KeyedRow {
+    const Value* values = nullptr;
+    ByteView key;  // Empty for no row.
   };
   struct Deferred {
     WriteBuffer rows;
@@ -112,6 +120,12 @@ class TableWriter {
   // Waits for all who could free the key, and gives the row that then has it.
   bool find_owner(const Index& index, txn::Row& owner);
   void replace_entry(const Index& index, ByteView old_row_key);
+  // Calls `write` with `old_entry_` and `entry_` set, for each entry in which the two rows differ.
+  void for_each_change(const Index& index, KeyedRow before, KeyedRow after, const auto& write);
+  void for_each_inverted_change(const Index& index, KeyedRow before, KeyedRow after,
+                                const std::function<void()>& write);
+  void insert_inverted(const Value* row);
+  void defer_changes(const Index& index, KeyedRow before, KeyedRow after);
   bool erase_entry(const Index& index, ByteView row_key);
   void retract_from_build(const Index& index, ByteView row_key);
   [[noreturn]] void fail_duplicate(const Index& index, ByteView key) const;
@@ -128,6 +142,8 @@ class TableWriter {
   bool key_may_change_ = true;
   txn::RowLock update_lock_ = txn::RowLock::kUpdate;
   std::unique_ptr<TableTriggers> triggers_;  // Null without any.
+  GeneratedValues generated_{execution_, table_};
+  GeneratedValues regenerated_{execution_, table_};  // By updates. An upsert needs both at once.
   RowListeners listeners_;
   RowNotes notes_{execution_, table_};
 
@@ -137,6 +153,9 @@ class TableWriter {
   MemoryCharge value_memory_{execution_.memory()};
   IndexEntry entry_;
   IndexEntry old_entry_;
+  Terms inverted_keys_{execution_.memory()};
+  Terms old_inverted_keys_{execution_.memory()};
+  std::vector<const Index*> inverted_indexes_;
   txn::Row found_entry_;
   Arena arena_{execution_.memory()};
   std::unique_ptr<Deferred> deferred_;

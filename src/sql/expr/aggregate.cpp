@@ -6,6 +6,7 @@
 #include "sql/types/array.h"
 #include "sql/types/interval.h"
 #include "sql/types/numeric.h"
+#include "sql/types/tid.h"
 
 namespace tideline::sql {
 namespace {
@@ -148,6 +149,7 @@ struct IntervalTotal {
 template <CompareOp Better>
 struct Extreme {
   void add(Args args, std::int64_t before, TypeId type) {
+    if (before == 1) require_comparable(type, "ordering");
     if (before == 0) comparator = comparator_for(type);
     const int order = before == 0 ? 0 : comparator(args[0], best.get());
     if (before == 0 || satisfies(Better, order) || (order == 0 && type != kBpchar)) best.set(args[0]);
@@ -240,13 +242,13 @@ void add_aggregates(FunctionTable& table) {
   table.add("sum", {kInterval}, kInterval).accumulate = folding<IntervalTotal<false>>;
   table.add("avg", {kInterval}, kInterval).accumulate = folding<IntervalTotal<true>>;
 
-  for (const TypeId type : {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8, kText, kBpchar, kBytea, kDate,
-                            kTimestamp, kTimestampTz, kInterval, kOid, kAnyEnum}) {
+  for (const TypeId type :
+       {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8, kText, kBpchar, kBytea, kDate, kTimestamp,
+        kTimestampTz, kInterval, kOid, kTime, kInet, kTid, kAnyEnum, kAnyArray}) {
     table.add("min", {type}, type).accumulate = folding<Extreme<CompareOp::kLess>>;
     table.add("max", {type}, type).accumulate = folding<Extreme<CompareOp::kGreater>>;
   }
-  table.refuse("min", {kAnyArray});
-  table.refuse("max", {kAnyArray});
+
   table.add("bool_and", {kBool}, kBool).accumulate = folding<Extreme<CompareOp::kLess>>;
   table.add("every", {kBool}, kBool).accumulate = folding<Extreme<CompareOp::kLess>>;
   table.add("bool_or", {kBool}, kBool).accumulate = folding<Extreme<CompareOp::kGreater>>;

@@ -56,9 +56,10 @@ std::string_view keyword_of(const PgQuery__SQLValueFunction& node) {
 
 ExprPtr NodeBinder::keyword_value(const PgQuery__SQLValueFunction& node) {
   const std::string_view keyword = keyword_of(node);
-  if (keyword.ends_with("TIME")) throw unsupported(keyword, node.location);
+  if (keyword == "CURRENT_TIME") throw unsupported(keyword, node.location);
   const ExprPtr value = binder_.bind_function(keyword, {}, node.location);
-  const bool rounded = node.op == PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP_N ||
+  const bool rounded = node.op == PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIME_N ||
+                       node.op == PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP_N ||
                        node.op == PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP_N;
   return rounded ? explicit_cast(value, {value->type.id, std::min(node.typmod, 6)}, node.location) : value;
 }
@@ -122,9 +123,13 @@ ExprPtr NodeBinder::built_in_call(const PgQuery__FuncCall& node, std::span<const
     throw unsupported("DISTINCT over whole rows", node.location);
   if (name == "json_agg" && of_row) name = kRowsAsJson;
   const std::string_view schema = node.n_funcname > 1 ? node.funcname[node.n_funcname - 2]->string->sval : "";
-  if (args.size() == 1 && FunctionTable::built_in().overloads(name).empty() &&
-      binder_.environment_.find_user_type(schema, name))
-    throw unsupported("the name of an enum or a domain as a function", node.location);
+  const bool may_be_cast = args.size() == 1 && FunctionTable::built_in().overloads(name).empty();
+  if (const auto named = may_be_cast ? binder_.environment_.find_user_type(schema, name) : std::nullopt) {
+    const bool is_plain = is_enum(named->type.id) && named->domain == 0;
+    if (ExprPtr cast = is_plain ? binder_.try_coerce(args[0], named->type, Coercion::kExplicit) : nullptr)
+      return cast;
+    throw unsupported("this use of a type's name as a function", node.location);
+  }
   // Dumps put an extension's functions in a schema, and pgcrypto has a gen_random_uuid too.
   if (!built_in_name({node.funcname, node.n_funcname}, binder_.environment_, node.location) &&
       extension_of(name).empty() && name != "gen_random_uuid") {
@@ -133,7 +138,7 @@ ExprPtr NodeBinder::built_in_call(const PgQuery__FuncCall& node, std::span<const
                    node.funcname[0]->string->sval, name)
         .at(node.location);
   }
-  if (args.size() == 1 && FunctionTable::built_in().overloads(name).empty()) {  // As in date(created_at).
+  if (may_be_cast) {  // As in date(created_at).
     const std::optional<TypeId> type = find_type(name);
     if (type && args[0]->kind == ExprKind::kParameter && args[0]->type.id == kUnknown) {
       throw unsupported(fmt::format("{}() of a parameter without a type", name), node.location);

@@ -42,11 +42,13 @@ std::int32_t modifier_of(TypeId type, std::span<const int> numbers) {
         .to_modifier();
   }
   const bool string = type == kVarchar || type == kBpchar;
-  if (!string && type != kTimestamp && type != kTimestampTz && type != kNumeric && type != kInterval) {
+  if (!string && !is_bits(type) && type != kTime && type != kTimestamp && type != kTimestampTz &&
+      type != kNumeric && type != kInterval) {
     throw SqlError(sqlstate::kSyntaxError, "type modifier is not allowed for type \"{}\"",
                    info_of(type).name);
   }
   if (numbers.size() != 1) throw SqlError(sqlstate::kInvalidParameterValue, "invalid type modifier");
+  if (is_bits(type)) return within(numbers[0], 1, 8 * kMaxStringLength, "length");
   return string ? within(numbers[0], 1, kMaxStringLength, "length") + kModifierBias : time_digits(numbers[0]);
 }
 
@@ -54,7 +56,7 @@ NamedType find_named_type(const PgQuery__TypeName& written, const Environment& e
   const std::string_view name = written.names[written.n_names - 1]->string->sval;
   if (is_numbered_type(written)) {
     const TypeId type{parse_object_name(kOid, name, environment)};
-    if (is_enum(type)) return {type};
+    if (is_enum(type) || (is_composite(type) && !environment.fields_of_type(type).empty())) return {type};
   }
   const std::string_view schema = written.n_names > 1 ? written.names[written.n_names - 2]->string->sval : "";
   if (const auto id = schema.empty() || schema == "pg_catalog" ? find_type(name) : std::nullopt) return {*id};

@@ -35,16 +35,30 @@ ExprPtr literal(const PgQuery__AConst& node) {
       return make_constant(kBool, Value::boolean(node.boolval->boolval != 0), node.location);
     case PG_QUERY__A__CONST__VAL_SVAL:
       return make_constant(kUnknown, Value::bytes(node.sval->sval), node.location);
-    default:
-      throw unsupported("type bit", node.location);
+    default: {
+      Arena arena;
+      return make_constant(kBit, parse_text(kBit, node.bsval->bsval, FormatContext(), arena), node.location);
+    }
   }
 }
 
-// An enum's value, or an array of them, as a stored expression writes it.
+// Reads labels as their ranks.
+class RankFormat final : public FormatContext {
+ public:
+  explicit RankFormat(const FormatContext& names) : names_(names) {}
+  [[nodiscard]] std::vector<CompositeField> fields_of_type(TypeId type) const override {
+    return names_.fields_of_type(type);
+  }
+
+ private:
+  const FormatContext& names_;
+};
+
+// A value of a user's type, as a stored expression writes it.
 ExprPtr numbered_constant(const Expr& written, Type type, const FormatContext& context) {
   Arena arena;
   const Value text = written.constant.get();
-  const Value value = text.is_null() ? text : parse_text(type, text.as_bytes(), FormatContext(), arena);
+  const Value value = text.is_null() ? text : parse_text(type, text.as_bytes(), RankFormat(context), arena);
   (void)to_text(type.id, value, context);  // A session cannot make up a rank that has no label.
   return make_constant(type, value, written.location);
 }

@@ -136,8 +136,7 @@ ExprPtr NodeBinder::null_if(const PgQuery__AExpr& node) {
   // The result has the type that the operator takes on its left.
   TypeId taken =
       resolve_function("=", std::array{left->type.id, right->type.id}, node.location).parameters[0];
-  if (taken == kAnyArray) throw unsupported("NULLIF on arrays", node.location);
-  if (taken == kAnyEnum) taken = (is_enum(left->type.id) ? left : right)->type.id;
+  if (is_polymorphic(taken)) taken = (left->type.id != kUnknown ? left : right)->type.id;
   const ExprPtr value = binder_.try_coerce(left, taken, Coercion::kImplicit);
   const ExprPtr operand = finish({.kind = ExprKind::kOperand, .type = value->type});
   return finish({.kind = ExprKind::kNullIf,

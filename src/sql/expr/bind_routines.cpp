@@ -2,10 +2,12 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include "sql/catalog/polymorphism.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/stored_expressions.h"
 #include "sql/expr/function.h"
 #include "sql/expr/node_binder.h"
+#include "sql/expr/user_aggregates.h"
 #include "sql/parser/nodes.h"
 #include "sql/routine/calls.h"
 
@@ -36,8 +38,13 @@ std::vector<std::string_view> argument_names(const PgQuery__FuncCall& call) {
 // Those with the call's name, each with the types that it wants in the places of the call's arguments.
 class Overloads {
  public:
-  Overloads(const PgQuery__FuncCall& call, std::string_view name)
-      : name_(name), names_(argument_names(call)), passes_array_(call.func_variadic != 0) {}
+  Overloads(const PgQuery__FuncCall& call, std::span<const Routine* const> routines)
+      : name_(NODES(call, funcname).back()->string->sval),
+        names_(argument_names(call)),
+        passes_array_(call.func_variadic != 0) {
+    for (const Routine* routine : routines) routine != nullptr ? add(*routine) : add_built_in(false);
+    add_built_in(true);
+  }
 
   // In the order of the search path.
   void add(const Routine& routine) {
@@ -137,16 +144,80 @@ std::vector<ExprPtr> place_arguments(ExprBinder& binder, const Candidate& chosen
   return args;
 }
 
+// The routine as this call has it.
+Routine instance_for(const Candidate& chosen, std::span<const ExprPtr> given, const FormatContext& names) {
+  const Routine& routine = *chosen.routine;
+  const std::vector<const RoutineParameter*> parameters = routine.arguments();
+  std::vector<TypeId> declared;
+  std::vector<TypeId> types;
+  for (const std::size_t place : chosen.places) {
+    const TypeId type = parameters[place]->type.type.id;
+    declared.push_back(chosen.spreads && place + 1 == parameters.size() ? info_of(type).element : type);
+    types.push_back(given[types.size()]->type.id);
+  }
+  const std::optional<TypeId> settled = settle_polymorphic(declared, types);
+  if (!settled) throw no_single_match(routine.name, types, false, &names);
+  return instance_of(routine, *settled);
+}
+
+Expr call_of(ExprBinder& binder, Candidate chosen, std::span<const ExprPtr> given, Environment& environment) {
+  std::optional<Routine> instance;
+  if (is_polymorphic(*chosen.routine))
+    chosen.routine = &instance.emplace(instance_for(chosen, given, environment));
+  const Routine& routine = *chosen.routine;
+  std::vector<ExprPtr> args = place_arguments(binder, chosen, given, environment.catalog());
+  if (routine.is_aggregate()) return accumulation_of(routine, std::move(args), environment);
+  return {.kind = routine.returns_set ? ExprKind::kSetCall : ExprKind::kCall,
+          .variadic =
+              std::ranges::count(routine.parameters, ParameterMode::kVariadic, &RoutineParameter::mode) > 0,
+          .index = routine.oid,
+          .type = routine.result.type,
+          .args = std::move(args),
+          .function = &routine_caller(routine.volatility)};
+}
+
 }  // namespace
+
+ExprPtr bind_user_window(ExprBinder& binder, Scope& scope, const PgQuery__FuncCall& call,
+                         std::span<const ExprPtr> arguments, Environment& environment) {
+  const std::vector<const Routine*> routines = NodeBinder(binder).routines_meant(call);
+  if (routines.empty()) return nullptr;
+  const Overloads overloads(call, routines);
+  const Candidate& chosen = overloads.choose(arguments, call.location, environment);
+  if (chosen.routine == nullptr) return nullptr;
+  if (!chosen.routine->is_aggregate())
+    throw SqlError(sqlstate::kWrongObjectType, "OVER specified, but {} is not an aggregate function",
+                   chosen.routine->name);
+  if (chosen.routine->aggregate.last)
+    throw unsupported("OVER after an aggregate that has a final function", call.location);
+  scope.record_routine(call, chosen.routine->oid);
+  return finish(call_of(binder, chosen, arguments, environment));
+}
+
+ExprPtr bind_callee(const AggregateParts::Callee& callee, std::vector<ExprPtr> arguments,
+                    Environment& environment) {
+  Scope no_names;
+  ParameterTypes no_parameters;
+  ExprBinder binder(no_names, no_parameters, environment);
+  if (callee.routine == 0) return binder.bind_function(callee.built_in, std::move(arguments));
+  Candidate chosen{.routine = &require_routine(environment.catalog(), callee.routine)};
+  for (const RoutineParameter* parameter : chosen.routine->arguments()) {
+    const TypeId wanted = parameter->type.type.id;
+    if (!is_polymorphic(wanted) &&
+        !can_cast(arguments[chosen.places.size()]->type.id, wanted, Coercion::kImplicit))
+      throw SqlError(sqlstate::kUndefinedFunction, "function {} does not take the aggregate's types",
+                     chosen.routine->name);
+    chosen.places.push_back(chosen.places.size());
+  }
+  return finish(call_of(binder, chosen, arguments, environment));
+}
 
 ExprPtr NodeBinder::routine_call(const PgQuery__FuncCall& node, std::span<const Routine* const> routines,
                                  bool of_procedure) {
   const std::string_view name = NODES(node, funcname).back()->string->sval;
   Environment& environment = binder_.environment_;
-  Overloads overloads(node, name);
-  for (const Routine* routine : routines)
-    routine != nullptr ? overloads.add(*routine) : overloads.add_built_in(false);
-  overloads.add_built_in(true);
+  const Overloads overloads(node, routines);
+
   std::vector<ExprPtr> given;
   for (const Node* written : NODES(node, args))
     given.push_back(
@@ -159,6 +230,12 @@ ExprPtr NodeBinder::routine_call(const PgQuery__FuncCall& node, std::span<const 
         .at(node.location);
   }
   if (chosen.routine == nullptr) return built_in_call(node, given);
+  if (chosen.routine->is_aggregate()) {
+    binder_.scope_.record_routine(node, chosen.routine->oid);
+    const ExprPtr state = aggregate(node, call_of(binder_, chosen, given, environment));
+    return chosen.routine->aggregate.last ? bind_callee(chosen.routine->aggregate.last, {state}, environment)
+                                          : state;
+  }
   if (node.agg_star != 0 || node.agg_distinct != 0 || node.agg_filter != nullptr || node.n_agg_order != 0)
     throw SqlError(sqlstate::kWrongObjectType, "{} is not an aggregate function", name).at(node.location);
   const Routine& routine = *chosen.routine;
@@ -166,14 +243,9 @@ ExprPtr NodeBinder::routine_call(const PgQuery__FuncCall& node, std::span<const 
     throw SqlError(sqlstate::kFeatureNotSupported, "trigger functions can only be called as triggers");
   if (routine.returns_set) binder_.scope_.allow_set_call(node.location);
   binder_.scope_.record_routine(node, routine.oid);
-  return finish({.kind = routine.returns_set ? ExprKind::kSetCall : ExprKind::kCall,
-                 .variadic = std::ranges::count(routine.parameters, ParameterMode::kVariadic,
-                                                &RoutineParameter::mode) > 0,
-                 .index = routine.oid,
-                 .type = routine.result.type,
-                 .location = node.location,
-                 .args = place_arguments(binder_, chosen, given, environment.catalog()),
-                 .function = &routine_caller(routine.volatility)});
+  Expr call = call_of(binder_, chosen, given, environment);
+  call.location = node.location;
+  return finish(std::move(call));
 }
 
 std::vector<const Routine*> NodeBinder::routines_meant(const PgQuery__FuncCall& node) {

@@ -6,6 +6,8 @@
 #include "sql/expr/context.h"
 #include "sql/types/array.h"
 #include "sql/types/datetime.h"
+#include "sql/types/interval.h"
+#include "sql/types/network.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
 
@@ -64,11 +66,51 @@ Value convert_time(Value value, TypeId from, TypeId to, EvalContext& context) {
   return Value::integer(convert_datetime(from, to, value.as_integer(), context.environment->time_zone));
 }
 
+Value convert_time_of_day(Value value, TypeId from, TypeId to, EvalContext& context) {
+  if (to == kInterval) return Interval{value.as_integer()}.to_value(*context.arena);
+  if (from != kInterval)
+    return is_finite_timestamp(value.as_integer()) ? convert_time(value, from, to, context) : Value();
+  const Interval interval = Interval::of(value);
+  if (interval.infinite_sign() != 0)
+    throw SqlError(sqlstate::kDatetimeOverflow, "cannot convert infinite interval to time");
+  return Value::integer(floor_modulo(interval.micros, kMicrosPerDay));
+}
+
+Value to_cidr(Value value, TypeId /*from*/, TypeId /*to*/, EvalContext& context) {
+  return NetworkAddress::of(value).network().to_value(*context.arena);
+}
+
+Value from_bits(Value value, TypeId /*from*/, TypeId to, EvalContext& /*context*/) {
+  if (value.as_bytes().size() > (to == kInt4 ? 32U : 64U)) throw_out_of_range(to);
+  std::uint64_t bits = 0;
+  for (const char digit : value.as_bytes()) bits = bits << 1 | (digit == '1' ? 1U : 0U);
+  return Value::integer(to == kInt4 ? static_cast<std::int32_t>(bits) : static_cast<std::int64_t>(bits));
+}
+
+std::optional<Cast> time_cast(TypeId from, TypeId to) {
+  const Volatility volatility =
+      from == kTimestampTz || to == kTimestampTz ? Volatility::kStable : Volatility::kImmutable;
+  if (from == kTime && to == kInterval) return Cast{kImplicit, convert_time_of_day};
+  if (to == kTime && (from == kInterval || from == kTimestamp || from == kTimestampTz))
+    return Cast{kAssignment, convert_time_of_day, volatility};
+  if (time_rank(from) == 0 || time_rank(to) == 0) return std::nullopt;
+  return Cast{time_rank(from) < time_rank(to) ? kImplicit : kAssignment, convert_time, volatility};
+}
+
+// The cast from an integer needs the modifier, so the binder makes it a call.
+std::optional<Cast> cast_of_bits(TypeId from, TypeId to) {
+  if (is_bits(to)) return Cast{kImplicit};
+  if (from == kBit && (to == kInt4 || to == kInt8)) return Cast{kExplicit, from_bits};
+  return std::nullopt;
+}
+
 // Writes the value as text and reads that back as the other type.
 Value through_text(Value value, TypeId from, TypeId to, EvalContext& context) {
   std::string_view text;
   if (from == kBool) {
     text = value.is_true() ? "true" : "false";
+  } else if (is_network(from) && to != kName) {
+    text = context.arena->copy(NetworkAddress::of(value).to_string(true));
   } else if (is_string(from)) {
     text = from == kBpchar && is_string(to) ? without_padding(value.as_bytes()) : value.as_bytes();
   } else {
@@ -88,7 +130,8 @@ Cast string_cast(TypeId from, TypeId to) {
   if (!is_string(to)) {
     if (to == kRegclass && (from == kText || from == kVarchar))
       return {kImplicit, through_text, Volatility::kStable};
-    return {to == kChar && from != kName ? kAssignment : kExplicit, through_text, text_volatility(to)};
+    return {to == kChar && from != kName ? kAssignment : kExplicit, through_text,
+            to == kTime ? Volatility::kStable : text_volatility(to)};
   }
   if (!is_string(from))
     return {from == kChar && to == kText ? kImplicit : kAssignment, through_text, text_volatility(from)};
@@ -164,10 +207,9 @@ std::optional<Cast> find_cast(TypeId from, TypeId to) {
   if (from == to) return Cast{kImplicit};
   if (number_rank(from) != 0 && number_rank(to) != 0) return number_cast(from, to);
   if (is_string(from) || is_string(to)) return string_cast(from, to);
-  if (time_rank(from) != 0 && time_rank(to) != 0) {
-    return Cast{time_rank(from) < time_rank(to) ? kImplicit : kAssignment, convert_time,
-                from == kTimestampTz || to == kTimestampTz ? Volatility::kStable : Volatility::kImmutable};
-  }
+  if (const std::optional<Cast> cast = time_cast(from, to)) return cast;
+  if (is_bits(from)) return cast_of_bits(from, to);
+  if (is_network(from) && is_network(to)) return to == kInet ? Cast{kImplicit} : Cast{kAssignment, to_cidr};
   if (is_oid(from) || is_oid(to)) return oid_cast(from, to);
   if (is_composite(from) && to == kRecord) return Cast{kImplicit};
   if (from == kRecord && is_composite(to)) return Cast{kImplicit, convert_record, Volatility::kStable};

@@ -167,6 +167,8 @@ ExprPtr ExprBinder::try_coerce(const ExprPtr& expr, Type type, Coercion coercion
   const bool is_explicit = coercion == Coercion::kExplicit;
   if (source->type == type || (source->type.id == type.id && type.modifier < 0 && !is_explicit))
     return source;
+  if (is_explicit && type.id == kBit && (source->type.id == kInt4 || source->type.id == kInt8))
+    source = bind_function("bit", {source, make_constant(kInt4, Value::integer(type.modifier))});
   if (!can_cast(source->type.id, type.id, coercion)) return nullptr;
   if (function_name(*source) == kMakeRow && is_composite(type.id) && type.id != kRecord)
     return coerce_fields(*source, type.id, coercion);
@@ -284,7 +286,12 @@ ExprPtr ExprBinder::bind_function(std::string_view name, std::vector<ExprPtr> ar
           (args[i]->type.id == kRecord && function_name(*args[i]) == kMakeRow))
         args[i] = try_coerce(args[i], other, Coercion::kImplicit);
     }
-    return apply(*of_rows, std::move(args), location);
+    const TypeId type = args[0]->type.id;
+    // Only their values tell whether two records can be compared.
+    if (type != args[1]->type.id || static_cast<Oid>(type) < kFirstRowType)
+      return apply(*of_rows, std::move(args), location);
+    return make_compare(FunctionTable::built_in().overloads(name)[0].comparison.value_or(CompareOp::kEqual),
+                        args[0], args[1]);
   }
   const Function& function = resolve_function(name, types_of(args), location, &environment_);
   return apply(function, std::move(args), location);
@@ -297,6 +304,11 @@ ExprPtr ExprBinder::bind_any(ExprKind kind, std::string_view name, const ExprPtr
         .at(location);
   }
   const std::array given = {left->type.id, info_of(array->type.id).element};
+  if (given[0] == given[1] && static_cast<Oid>(given[0]) >= kFirstRowType &&
+      composite_comparison(name, given[0], given[1]) != nullptr) {
+    const CompareOp op = bind_operator(name, left, left)->op;
+    return finish({.kind = kind, .op = op, .type = kBool, .location = location, .args = {left, array}});
+  }
   const Function& function = resolve_function(name, given, location, &environment_);
   if (function.result != kBool) {
     throw SqlError(sqlstate::kWrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")

@@ -1,6 +1,7 @@
 #include "sql/expr/composites.h"
 
 #include <algorithm>
+#include "sql/catalog/polymorphism.h"
 #include "sql/catalog/routine.h"
 #include "sql/expr/function.h"
 
@@ -103,7 +104,10 @@ ExprPtr select_field(const ExprPtr& row, std::string_view name, Environment& env
 std::optional<std::vector<CompositeField>> known_fields(const Expr& row, Environment& environment) {
   if (row.type.id != kRecord) return environment.fields_of_type(row.type.id);
   std::vector<CompositeField> fields;
-  if (calls_routine(row)) fields = require_routine(environment.catalog(), row.index).outputs();
+  if (calls_routine(row)) {
+    const Routine& routine = require_routine(environment.catalog(), row.index);
+    fields = instance_of(routine, settled_type(routine, row.args)).outputs();
+  }
   for (std::size_t i = 0; function_name(row) == kMakeRow && i < row.args.size(); i += 2) {
     if (row.args[i + 1]->type.id == kUnknown) return std::nullopt;
     fields.push_back({std::string(row.args[i]->constant.get().as_bytes()), row.args[i + 1]->type});

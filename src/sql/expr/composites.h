@@ -22,8 +22,7 @@ inline constexpr std::string_view kAllFields = "ALL FIELDS";
                                                                       Environment& environment);
 // What `(row).*` stands for. Throws 42809 or 0A000.
 [[nodiscard]] RowFields expand_fields(const ExprPtr& row, Environment& environment);
-// Null unless it is a comparison of rows, or of arrays of them. It is a call and no kCompare, as rows make no
-// keys.
+// Null unless it is a comparison of rows, or of arrays of them. It is a call, for rows that make no keys.
 [[nodiscard]] const Function* composite_comparison(std::string_view name, TypeId left, TypeId right);
 // IS NULL or IS NOT NULL, which must hold for each field.
 [[nodiscard]] ExprPtr test_all_fields(ExprPtr row, bool for_null);

@@ -25,7 +25,8 @@ bool is_logic(const Expr& node) { return node.kind == kAnd || node.kind == kOr |
 bool is_open(const Expr& node) {
   return is_logic(node) || node.kind == kCompare || node.kind == kAny || node.kind == kAll ||
          node.kind == kIsNull || node.kind == kIsNotNull || node.kind == kIsDistinct ||
-         node.kind == kBooleanTest || (node.kind == kCall && node.function->is_operator());
+         function_name(node) == kAllFields || node.kind == kBooleanTest ||
+         (node.kind == kCall && node.function->is_operator());
 }
 
 bool needs_parentheses(const Expr& node, const Expr& parent, bool first) {
@@ -57,6 +58,8 @@ class Deparser {
   [[nodiscard]] std::string cast_name(Type type) const {
     if (type.modifier < 0 && type.id == TypeId::kBpchar) return "bpchar";
     if (type.modifier < 0 && info_of(type.id).element == TypeId::kBpchar) return "bpchar[]";
+    if (type == TypeId::kBit) return R"("bit")";
+    if (type == array_of(TypeId::kBit)) return R"("bit"[])";
     return type_name(type, names_);
   }
 
@@ -110,6 +113,22 @@ class Deparser {
     return reads_back && is_digit(written[0]) ? written : quote_literal(written) + label;
   }
 
+  [[nodiscard]] std::string of_row(const Expr& node) const {
+    if (node.function->name == kMakeRow) {
+      std::string fields;
+      for (std::size_t i = 1; i < node.args.size(); i += 2)
+        fields.append(i == 1 ? "" : ", ") += text(*node.args[i]);
+      return fmt::format("ROW({}){}", fields,
+                         node.type.id == TypeId::kRecord ? "" : "::" + cast_name(node.type));
+    }
+    const Value detail = node.args[1]->constant.get();
+    if (node.function->name == kAllFields)
+      return fmt::format("{} IS {}NULL", text(*node.args[0]), detail.is_true() ? "" : "NOT ");
+    return fmt::format(
+        "({}).{}", text(*node.args[0]),
+        detail.as_bytes().empty() ? fmt::format("f{}", node.index + 1) : quote_identifier(detail.as_bytes()));
+  }
+
   [[nodiscard]] std::string call(const Expr& node) const {
     const std::string_view name = node.function->name;
     if (node.function->is_operator()) {
@@ -120,10 +139,7 @@ class Deparser {
       if (names_ == nullptr) return fmt::format("{}.\"{}\"({})", kNumberedTypes, node.index, list(node));
       return fmt::format("{}({})", object_name(TypeId::kRegproc, node.index, *names_), list(node));
     }
-    if (!leaf_name && (name == kSelectField || name == kAllFields))
-      throw unsupported("this use of a row in a stored expression");
-    if (name == kSelectField) return fmt::format("({}).f{}", text(*node.args[0]), node.index + 1);
-    if (name == kMakeRow) return "ROW(...)";
+    if (name == kSelectField || name == kAllFields || name == kMakeRow) return of_row(node);
     if (name == kUnboundExpression) return std::string(node.args[0]->constant.get().as_bytes());
     if (name == kDomainCheck && names_ != nullptr) {
       return fmt::format("({})::{}", text(*node.args[0]),
@@ -159,7 +175,8 @@ class Deparser {
     if (rows_ == RowNames::kOldAndNew && node.kind == kParameter) return node.index == 0 ? "new.*" : "old.*";
     if (rows_ == RowNames::kOldAndNew && node.kind == kColumn)
       return (node.levels_up == 0 ? "new." : "old.") + quote_identifier(columns_[node.index]);
-    if (!leaf_name && holds_composites(node.type.id)) throw unsupported("a row in a stored expression");
+    if (!leaf_name && (node.type.id == TypeId::kRecord || node.type.id == kRecordArray))
+      throw unsupported("a row without a declared type in a stored expression");
     if (leaf_name && (node.kind == kColumn || node.kind == kSubquery)) return leaf_name(node);
     switch (node.kind) {
       case kConstant:
@@ -211,6 +228,10 @@ class Deparser {
           relabelled.type = node.type;
           return constant(relabelled);
         }
+        if (const Expr& source = *node.args[0];
+            function_name(source) == "bit" && node.type.id == TypeId::kBit &&
+            identical(source.args[1]->constant.get(), Value::integer(node.type.modifier)))
+          return cast(*source.args[0], node.type);
         return cast(*node.args[0], node.type);
       case kCall:
       case kSetCall:

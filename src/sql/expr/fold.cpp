@@ -104,7 +104,8 @@ bool is_cheap(const Expr& node) {
   if (node.kind != kCast) return node.kind != kCall;
   const auto element = [](TypeId type) { return is_array(type) ? info_of(type).element : type; };
   const TypeId to = element(node.type.id);
-  if (node.converter == nullptr) return to != TypeId::kBpchar || node.type.modifier < 0;
+  if (node.converter == nullptr)
+    return (to != TypeId::kBpchar && to != TypeId::kBit) || node.type.modifier < 0;
   return info_of(element(node.args[0]->type.id)).category == 'N' && info_of(to).category == 'N';
 }
 

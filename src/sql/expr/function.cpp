@@ -6,6 +6,7 @@
 #include "sql/expr/casts.h"
 #include "sql/expr/postgres_names.h"
 #include "sql/types/text.h"
+#include "sql/types/tid.h"
 
 namespace tideline::sql {
 namespace {
@@ -113,6 +114,25 @@ std::string describe(std::string_view name, Arguments arguments, const FormatCon
   return fmt::format("{}({})", name, list);
 }
 
+// The functions behind some operators, as an aggregate's definition names them.
+void name_operators(FunctionTable& table) {
+  using enum TypeId;
+  for (const auto& [name, symbol, type] : {std::tuple("jsonb_concat", "||", kJsonb),
+                                           {"textcat", "||", kText},
+                                           {"int4pl", "+", kInt4},
+                                           {"int8pl", "+", kInt8},
+                                           {"float8pl", "+", kFloat8},
+                                           {"numeric_add", "+", kNumeric},
+                                           {"int4mul", "*", kInt4},
+                                           {"int8mul", "*", kInt8},
+                                           {"float8mul", "*", kFloat8},
+                                           {"numeric_mul", "*", kNumeric}}) {
+    Function function = *exact_match(table.overloads(symbol), std::array{type, type}, true);
+    function.name = name;
+    table.add(name, {}, type) = std::move(function);
+  }
+}
+
 SqlError refusal(std::string_view name, Arguments arguments, int location) {
   return unsupported(
       fmt::format("{} {}", is_operator_name(name) ? "operator" : "function", describe(name, arguments)),
@@ -172,7 +192,9 @@ const FunctionTable& FunctionTable::built_in() {
                                  add_character_functions, add_regex_functions,
                                  add_window_functions,    add_math_functions,
                                  add_privilege_functions, add_routine_descriptions,
-                                 add_slot_functions}) {
+                                 add_slot_functions,      add_bit_functions,
+                                 add_network_functions,   add_json_paths,
+                                 name_operators}) {
       add_group(all);
     }
     return all;
@@ -285,6 +307,11 @@ void add_comparisons(FunctionTable& table) {
                                                      {kOid},
                                                      {kInterval},
                                                      {kJsonb},
+                                                     {kTime},
+                                                     {kTid},
+                                                     {kInet},
+                                                     {kBit},
+                                                     {kVarbit},
                                                      {kAnyEnum},
                                                      {kAnyArray}};
   for (const CompareOp op : {CompareOp::kEqual, CompareOp::kNotEqual, CompareOp::kLess,

@@ -227,6 +227,9 @@ void add_character_functions(FunctionTable& table);
 void add_regex_functions(FunctionTable& table);
 void add_window_functions(FunctionTable& table);
 void add_math_functions(FunctionTable& table);
+void add_bit_functions(FunctionTable& table);
+void add_json_paths(FunctionTable& table);
+void add_network_functions(FunctionTable& table);
 // In sql/system.
 void add_catalog_functions(FunctionTable& table);
 void add_privilege_functions(FunctionTable& table);

@@ -19,17 +19,18 @@ constexpr double kLeastScanCost = 1000;
 constexpr double kGoodEnoughCost = 100;
 constexpr double kCostOfCountingSkip = 200;  // Several times what it costs, since it may be in vain.
 constexpr double kCostOfForbiddenScan = 1e10;
+constexpr double kRowsPerValue = 100;
 
 using Kind = Restriction::Kind;
 using Part = AccessPath::Part;
 
 bool is_restricted(const AccessPath& path) {
-  return !path.parts.empty() || path.has_bounds() || (path.index != nullptr && path.index->predicate);
+  return !path.parts.empty() || !path.searches.empty() || path.has_bounds() ||
+         (path.index != nullptr && path.index->predicate);
 }
 
 // Without a look at the data: to tell which paths to weigh first.
 PathSize guess_size(const AccessPath& path) {
-  constexpr double kRowsPerValue = 100;
   constexpr double kValuesPerList = 10;
   PathSize size{1, kAssumedTableRows};
   for (std::size_t i = 0; i < path.parts.size(); ++i) {
@@ -248,16 +249,35 @@ class PathFinder {
     const Restriction* found = restrictions_.find(choice.path.key_part(choice.path.parts.size()), kind);
     if (found == nullptr) return nullptr;
     if (kind != Kind::kPattern) std::erase(choice.rest, found->conjunct);
-    const References& needs = found->conjunct->needs;
-    choice.varies = choice.varies || needs.outer || (needs.relations & ~relation_.bit) != 0;
+    note_needs(choice, found->conjunct->needs);
     return found;
+  }
+
+  void note_needs(PathChoice& choice, const References& needs) const {
+    choice.varies = choice.varies || needs.outer || (needs.relations & ~relation_.bit) != 0;
+  }
+
+  // The conditions stay in the filter, since terms are not exact.
+  void add_search(PathChoice choice) {
+    for (const Conjunct* conjunct : conjuncts_) {
+      const std::optional<AccessPath::Search> search =
+          restrictions_.search_for(conjunct->expr, *choice.path.index);
+      if (!search) continue;
+      choice.path.searches.push_back(*search);
+      note_needs(choice, conjunct->needs);
+    }
+    if (choice.path.searches.empty()) return;
+    set_size(choice, {1, kRowsPerValue});
+    paths_.push_back(std::move(choice));
   }
 
   // True if the last that it added gives one row at most.
   bool add_paths(const Index* index) {
     PathChoice choice{.path = {&table_, index}, .rest = conjuncts_};
     if (index == nullptr) return add(paths_, std::move(choice));
-    return extend(paths_, std::move(choice));
+    if (!index->inverted) return extend(paths_, std::move(choice));
+    add_search(std::move(choice));
+    return false;
   }
 
   // A list may be longer than what it would leave out, so the path that stops before it is kept too.

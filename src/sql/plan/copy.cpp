@@ -101,6 +101,14 @@ class CopyOutput final : public Operator {
   CopySpec spec_;
 };
 
+std::vector<std::uint16_t> copied_columns(const Table& table, const PgQuery__CopyStmt& copy) {
+  std::vector<std::uint16_t> columns = find_columns(table, strings_of(NODES(copy, attlist)));
+  if (std::erase_if(columns, [&](std::uint16_t column) { return table.columns[column].generated; }) > 0 &&
+      copy.n_attlist > 0)
+    throw SqlError(sqlstate::kInvalidColumnReference, "generated columns cannot be used in COPY");
+  return columns;
+}
+
 PlannedStatement plan_copy_in(Planning planning, const PgQuery__CopyStmt& copy) {
   const Table& table = find_table(planning.execution.runtime(), *planning.execution.catalog, *copy.relation);
   planning.execution.write_action = "COPY FROM";
@@ -113,7 +121,7 @@ PlannedStatement plan_copy_in(Planning planning, const PgQuery__CopyStmt& copy) 
 
   CopySpec spec{NODES(copy, options), {}};
   const auto first = static_cast<Slot>(slots.size());
-  for (const std::uint16_t index : find_columns(table, strings_of(NODES(copy, attlist)))) {
+  for (const std::uint16_t index : copied_columns(table, copy)) {
     const Column& column = table.columns[index];
     insert.values[index] = make_column(column.type, slots.add());
     spec.columns.push_back({column.name, column.type});
@@ -135,7 +143,7 @@ QueryPtr plan_copied_rows(Planning planning, const PgQuery__CopyStmt& copy) {
   planning.use(table, txn::LockMode::kRead, privilege::kSelect);
   QueryScope scope(planning, nullptr);
   Relation& relation = scope.add_table(table, table.name);
-  for (const std::uint16_t column : find_columns(table, strings_of(NODES(copy, attlist)))) {
+  for (const std::uint16_t column : copied_columns(table, copy)) {
     scope.query->outputs.push_back(scope.reference({&relation, column, {}}));
     scope.query->columns.push_back(relation.columns[column]);
   }

@@ -123,6 +123,7 @@ void describe_scan(const QueryScope& scope, const Relation& relation, const Acce
     terms.push_back(fmt::format("({} {}{})", describe(scope, shift_columns(key, relation.first)), test,
                                 describe(scope, value)));
   };
+  for (const AccessPath::Search& search : path.searches) terms.push_back(describe(scope, search.condition));
   for (std::size_t i = 0; i < path.parts.size(); ++i) {
     const auto& [kind, value] = path.parts[i];
     if (kind == AccessPath::Part::kAnyOf) terms.push_back(describe(scope, value));

@@ -96,7 +96,8 @@ std::vector<std::uint16_t> find_columns(const Table& table, const std::vector<st
 }
 
 ExprPtr default_of(const Column& column) {
-  return column.default_value.folded ? column.default_value.folded : make_constant(column.type, {});
+  return column.default_value.folded && !column.generated ? column.default_value.folded
+                                                          : make_constant(column.type, {});
 }
 
 }  // namespace tideline::sql

@@ -1,10 +1,34 @@
 #include "sql/plan/restrictions.h"
+#include "sql/catalog/inverted_entries.h"
 
 #include <algorithm>
 
 namespace tideline::sql {
 
 using Kind = Restriction::Kind;
+using Search = AccessPath::Search;
+
+namespace {
+
+// `side` is the operand that the index holds.
+std::optional<Search::Kind> search_kind(const Expr& condition, std::size_t side, const KeyPart& part) {
+  const std::string_view name = function_name(condition);
+  if (name == (side == 0 ? "@>" : "<@")) return Search::kContains;
+  if (name == "@?") return Search::kPathExists;
+  if (name == "@@") return Search::kPathMatches;
+  if (is_array(part.type)) {
+    if (name == "&&") return Search::kOverlaps;
+    if (name == "@>" || name == "<@") return Search::kWithin;
+    if (condition.kind == ExprKind::kCompare && condition.op == CompareOp::kEqual) return Search::kEquals;
+  } else if (side == 0 && has_top_keys(part)) {
+    if (name == "?") return Search::kHasKey;
+    if (name == "?|") return Search::kHasAnyKey;
+    if (name == "?&") return Search::kHasAllKeys;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 const Expr& without_relabelling(const Expr& expr) {
   const bool relabels = expr.kind == ExprKind::kCast && expr.converter == nullptr && expr.type.modifier < 0 &&
@@ -98,6 +122,19 @@ bool Restrictions::fixes(const Expr& operand) const {
   return std::ranges::any_of(all_, [&](const Restriction& each) {
     return each.kind == Kind::kEqual && same_expr(*each.operand, operand);
   });
+}
+
+std::optional<Search> Restrictions::search_for(const ExprPtr& condition, const Index& index) const {
+  if (condition->args.size() != 2) return std::nullopt;
+  for (std::size_t part = 0; part < index.parts.size(); ++part) {
+    for (const std::size_t side : {0U, 1U}) {
+      const std::optional<Search::Kind> kind = search_kind(*condition, side, index.parts[part]);
+      const ExprPtr& value = condition->args[1 - side];
+      if (kind && is_part(without_relabelling(*condition->args[side]), index.parts[part]) && is_known(*value))
+        return Search{*kind, part, value, condition};
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace tideline::sql

@@ -23,6 +23,9 @@ class Restrictions {
   // Null if there is none.
   [[nodiscard]] const Restriction* find(const KeyPart& part, Restriction::Kind kind) const;
   [[nodiscard]] bool fixes(const Expr& operand) const;
+  // How an inverted index can serve the condition, if it can.
+  [[nodiscard]] std::optional<AccessPath::Search> search_for(const ExprPtr& condition,
+                                                             const Index& index) const;
   // Whether `expr` is what this part of a key holds.
   [[nodiscard]] bool is_part(const Expr& expr, const KeyPart& part) const;
   // Whether it reads this table's row, and nothing else that varies.

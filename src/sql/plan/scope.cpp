@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "sql/catalog/namespaces.h"
 #include "sql/expr/function.h"
+#include "sql/plan/system_columns.h"
 #include "sql/plan/view_recorder.h"
 #include "sql/plan/view_text.h"
 #include "sql/plan/window.h"
@@ -145,9 +147,11 @@ std::optional<RowFields> QueryScope::bind_all_fields(const Node& node, Clause cl
 
 ExprPtr QueryScope::noted(ExprPtr bound) {
   // A view keeps the names that columns had when it was made, and a row would have the new ones.
-  if (planning.view_recorder != nullptr &&
-      any_node(*bound, [](const Expr& node) { return node.type.oid() >= kFirstRowType; }))
-    throw unsupported("in a view, a value of a composite type or of a table's row type", bound->location);
+  if (planning.view_recorder != nullptr && any_node(*bound, [&](const Expr& node) {
+        return node.type.oid() >= kFirstRowType &&
+               find_user_type(*planning.execution.catalog, definer_of_row(node.type.id)) == nullptr;
+      }))
+    throw unsupported("in a view, a value of a table's row type", bound->location);
 
   if (bound->volatility != Volatility::kImmutable) planning.execution.is_immutable = false;
   record_enum_operands(*bound);
@@ -365,6 +369,12 @@ ExprPtr QueryScope::column(std::span<const std::string_view> parts, int location
   const std::string_view name = parts.back();
   const auto qualifier = parts.first(parts.size() - 1);
   std::uint16_t levels_up = 0;
+  const auto system_column_of = [&](Relation& relation) {
+    return system_column(*this, relation, name, levels_up > 0, [&](std::size_t index) {
+      return reference({&relation, index, {}}, levels_up, location);
+    });
+  };
+
   for (const QueryScope* scope = this; scope != nullptr; scope = scope->parent_, ++levels_up) {
     if (qualifier.empty()) {
       if (const VisibleColumn* found = scope->find_column(name, location))
@@ -372,6 +382,7 @@ ExprPtr QueryScope::column(std::span<const std::string_view> parts, int location
     } else if (Relation* relation = scope->find_relation(qualifier)) {
       const auto matches = std::ranges::count(relation->columns, name, &OutputColumn::name);
       if (matches == 0) {
+        if (ExprPtr hidden = system_column_of(*relation)) return hidden;
         if (relation->table != nullptr) refuse_system_column(name, location);
         if (relation->is_system_view) throw unsupported(fmt::format("the catalog column {}", name), location);
         throw SqlError(sqlstate::kUndefinedColumn, "column {}.{} does not exist", relation->name, name)
@@ -395,6 +406,9 @@ ExprPtr QueryScope::column(std::span<const std::string_view> parts, int location
     if (Relation* relation = scope->find_relation(parts)) {
       if (!relation->is_scalar) throw unsupported("a reference to a whole row", location);
       return reference({relation, 0, {}}, levels_up, location);
+    }
+    if (scope->names.relations.size() == 1) {
+      if (ExprPtr hidden = system_column_of(*scope->names.relations[0])) return hidden;
     }
     if (!scope->relations.empty()) refuse_system_column(name, location);
   }

@@ -37,8 +37,9 @@ struct Relation {
 
   // Either a table,
   const Table* table = nullptr;
-  std::optional<Slot> key;  // Set when its rows will be written or locked.
-  // or a query,
+  std::optional<Slot> key;   // Set when its rows will be written or locked.
+  std::optional<Slot> xmax;  // For the RETURNING of an INSERT: see InsertPlan.
+                             // or a query,
   std::unique_ptr<Derived> derived;
   // or anything else.
   OperatorPtr source;

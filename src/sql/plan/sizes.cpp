@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/exec/inverted_search.h"
 #include "sql/exec/subquery.h"
 #include "sql/plan/cost.h"
 #include "sql/types/array.h"
@@ -30,7 +31,10 @@ bool same_keys(const AccessPath& left, const AccessPath& right) {
   const auto same_part = [](const AccessPath::Part& a, const AccessPath::Part& b) {
     return a.kind == b.kind && same_value(a.value, b.value);
   };
-  return left.index == right.index && std::ranges::equal(left.parts, right.parts, same_part) &&
+  return left.index == right.index &&
+         std::ranges::equal(left.searches, right.searches, same_value, &AccessPath::Search::condition,
+                            &AccessPath::Search::condition) &&
+         std::ranges::equal(left.parts, right.parts, same_part) &&
          same_value(left.lower.value, right.lower.value) && same_value(left.upper.value, right.upper.value) &&
          same_value(left.pattern, right.pattern);
 }
@@ -198,6 +202,7 @@ double Sizes::entries_per_key(const AccessPath& path, std::size_t parts) {
 }
 
 PathSize Sizes::measure(const AccessPath& path) {
+  if (!path.searches.empty()) return {1, InvertedSearch(slots_, path).estimate()};
   const double most_skips = std::min(path.most_skips, kMostSkips);
   double skips = 0;
   KeyRanges ranges(slots_, path, [&](txn::KeyRange range) -> std::optional<Bytes> {
@@ -215,7 +220,8 @@ PathSize Sizes::measure(const AccessPath& path) {
 }
 
 PathSize Sizes::known_path_size(const AccessPath& path, double indifferent_below) {
-  if (path.parts.empty() && !path.has_bounds() && !(path.index != nullptr && path.index->predicate))
+  if (path.parts.empty() && path.searches.empty() && !path.has_bounds() &&
+      !(path.index != nullptr && path.index->predicate))
     return {1, table_rows(*path.table)};
   for (const MeasuredPath& known : std::views::reverse(paths_) | std::views::take(kPathsRemembered)) {
     if (same_keys(known.path, path)) return known.size;
@@ -235,6 +241,7 @@ PathSize Sizes::path_size(const AccessPath& path, double indifferent_below) {
   if (skipped == path.parts.end() && !path.whole_keys && path.all_values(known))
     return known_path_size(path, indifferent_below);
 
+  if (!path.searches.empty()) return {1, kFewRows};
   PathSize size{listed_ranges(path), 0};
   if (skipped != path.parts.end()) {
     const AccessPath values = first_parts(path, skipped - path.parts.begin() + 1);

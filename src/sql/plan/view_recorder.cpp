@@ -250,6 +250,9 @@ void ViewRecorder::cast_column(int location, TypeId type) {
 void ViewRecorder::fix_function(const Node& node) {
   if (!NODE_IS(node, FUNC_CALL) || edits_.contains(node.func_call->location)) return;
   const std::vector<std::string> names = strings_of(NODES(*node.func_call, funcname));
+  if (node.func_call->n_args == 1 && FunctionTable::built_in().overloads(names.back()).empty() &&
+      runtime_.find_user_type(names.size() > 1 ? names[names.size() - 2] : "", names.back()))
+    throw unsupported("in a view, the name of an enum as a function", node.func_call->location);
   if (!extension_of(names.back()).empty())
     replace(node.func_call->location, dotted_tokens(names.size())).text = "public." + names.back();
 }

@@ -2,6 +2,7 @@
 
 #include "sql/error.h"
 #include "sql/expr/function.h"
+#include "sql/expr/user_aggregates.h"
 #include "sql/plan/explained.h"
 
 namespace tideline::sql {
@@ -41,13 +42,17 @@ Window::FrameEnd frame_end(const Window& window) {
 
 ExprPtr bind_aggregate(QueryScope& scope, const PgQuery__FuncCall& call, const std::string& name) {
   refuse_other_fields(call.base, {"funcname", "over", "args", "agg_star"});
+  std::vector<ExprPtr> arguments;
+  for (const Node* node : NODES(call, args))
+    arguments.push_back(scope.bind(*node, {"window function calls", true}));
+  if (ExprPtr own =
+          bind_user_window(scope.binder, scope, call, arguments, scope.planning.execution.runtime()))
+    return own;
   const auto overloads = FunctionTable::built_in().overloads(name);
   if (overloads.empty() || (overloads[0].window == WindowFunction::kNone &&
                             (overloads[0].accumulate == nullptr || (call.n_args == 0 && call.agg_star == 0))))
     throw unsupported(fmt::format("window function {}", name), call.location);
-  std::vector<ExprPtr> arguments;
-  for (const Node* node : NODES(call, args))
-    arguments.push_back(scope.bind(*node, {"window function calls", true}));
+
   return scope.binder.bind_function(name, std::move(arguments), call.location);
 }
 

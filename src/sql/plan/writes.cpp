@@ -6,6 +6,7 @@
 #include "sql/exec/modify.h"
 #include "sql/exec/reference.h"
 #include "sql/exec/table_writer.h"
+#include "sql/expr/parts.h"
 #include "sql/plan/conditions.h"
 #include "sql/plan/effects.h"
 #include "sql/plan/explained.h"
@@ -57,7 +58,7 @@ class WritePlanner {
   std::vector<ColumnAssignment> bind_assignments(NodeList list) {
     std::vector<ExprPtr> values;
     for (const Node* node : list) {
-      refuse_other_fields(node->res_target->base, {"name", "val"});
+      refuse_other_fields(node->res_target->base, {"name", "val", "indirection"});
       values.push_back(bind_value(*assigned_value(node->res_target->val), {"UPDATE"}));
     }
     std::vector<ColumnAssignment> assignments;
@@ -65,14 +66,17 @@ class WritePlanner {
       const std::uint16_t index = find_columns(table, {list[i]->res_target->name})[0];
       const Column& column = table.columns[index];
       const bool to_default = values[i] == nullptr;
-      assignments.push_back({index, to_default ? default_of(column) : assign(values[i], column)});
-      if (std::ranges::count(assignments, index, &ColumnAssignment::column) > 1) {
+      if (list[i]->res_target->n_indirection > 0 && !column.generated &&
+          assign_part(*list[i]->res_target, index, values[i], assignments))
+        continue;
+      if (std::ranges::count(assignments, index, &ColumnAssignment::column) > 0) {
         throw SqlError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
       }
-      if (column.identity == Identity::kAlways && !to_default) {
+      if ((column.identity == Identity::kAlways || column.generated) && !to_default) {
         throw SqlError(sqlstate::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
                        column.name);
       }
+      assignments.push_back({index, to_default ? default_of(column) : assign(values[i], column)});
     }
     // As in PostgreSQL. It shows where one value reads a sequence that another draws from.
     std::ranges::sort(assignments, {}, &ColumnAssignment::column);
@@ -135,6 +139,21 @@ class WritePlanner {
   bool count_is_given = true;
 
  private:
+  // False if the whole column has been assigned.
+  bool assign_part(const PgQuery__ResTarget& written, std::uint16_t index, const ExprPtr& value,
+                   std::vector<ColumnAssignment>& assignments) {
+    if (!value) throw unsupported("setting a part of a column to DEFAULT");
+    if (std::ranges::count(assignments, index, &ColumnAssignment::column) == 0) {
+      assignments.push_back({index, scope.reference({&target, index, {}})});
+      assigned_in_parts_.insert(index);
+    }
+    if (!assigned_in_parts_.contains(index)) return false;
+    ExprPtr& whole = std::ranges::find(assignments, index, &ColumnAssignment::column)->value;
+    whole = scope.fold(with_part(scope.binder, scope.planning.execution.runtime(), whole,
+                                 NODES(written, indirection), value, written.name));
+    return true;
+  }
+
   // Looks into `SET (a, b) = (1, 2)`.
   static const Node* assigned_value(const Node* value) {
     if (!NODE_IS(*value, MULTI_ASSIGN_REF)) return value;
@@ -148,6 +167,7 @@ class WritePlanner {
   }
 
   JoinGroup from_;
+  std::set<std::uint16_t> assigned_in_parts_;
   bool returns_rows_ = false;
 };
 
@@ -178,6 +198,7 @@ class InsertPlanner {
     add_known_rows();
     scope_.names.add(write_.target);
     if (insert_.on_conflict_clause != nullptr) plan_.on_conflict = bind_conflict(*insert_.on_conflict_clause);
+    if (insert_.n_returning_list > 0) plan_.xmax = write_.target.xmax = scope_.slots().add();
     write_.bind_returning(NODES(insert_, returning_list));
     write_.require_right_to_read();
     plan_.returns_rows = write_.writes_singly();
@@ -223,7 +244,7 @@ class InsertPlanner {
         break;
       row.values.push_back(found->second);
     }
-    if (index.is_valid() && !row.values.empty() && !index.predicate)
+    if (index.is_valid() && !index.inverted && !row.values.empty() && !index.predicate)
       scope_.planning.execution.known_rows.push_back(std::move(row));
   }
 
@@ -256,6 +277,11 @@ class InsertPlanner {
 
   ExprPtr given_value(ExprPtr value, const Column& column) {
     value = write_.assign(value, column);
+    if (column.generated) {
+      throw SqlError(sqlstate::kGeneratedAlways, "cannot insert a non-DEFAULT value into column \"{}\"",
+                     column.name)
+          .with_detail(fmt::format("Column \"{}\" is a generated column.", column.name));
+    }
     if (column.identity == Identity::kNone) return value;
     if (insert_.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE) return default_of(column);
     if (column.identity == Identity::kAlways &&

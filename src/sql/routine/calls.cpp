@@ -1,6 +1,7 @@
 #include "sql/routine/calls.h"
 
 #include "sql/catalog/namespaces.h"
+#include "sql/catalog/polymorphism.h"
 #include "sql/catalog/triggers.h"
 #include "sql/expr/composites.h"
 #include "sql/routine/activation.h"
@@ -77,6 +78,7 @@ struct Invocation {
   bool may_commit = false;
   Oid trigger_table = 0;
   bool is_for_index = false;
+  std::span<const ExprPtr> written;  // The arguments as they were bound.
 };
 
 Value invoke(Runtime& runtime, Oid oid, const Invocation& call, Arena& arena) {
@@ -99,8 +101,8 @@ Value invoke(Runtime& runtime, Oid oid, const Invocation& call, Arena& arena) {
         .with_hint("Qualify the names in its body with their schemas.");
   }
   const Value result = without_location([&] {
-    const std::shared_ptr<const Program> program =
-        runtime.services.programs->get(runtime, routine, call.trigger_table);
+    const std::shared_ptr<const Program> program = runtime.services.programs->get(
+        runtime, routine, call.trigger_table, settled_type(routine, call.written));
     const bool may_commit = call.may_commit && definer == 0 && routine.settings.empty();
     return Activation(runtime, *program, call.rows, may_commit).run(call.arguments).copy_to(arena);
   });
@@ -124,8 +126,8 @@ bool has_default_settings(Runtime& runtime) {
 
 // An entry is erased by computing it again, perhaps in another session. So all must get what the defaults
 // give.
-Value invoke_for_index(Runtime& runtime, Oid oid, std::span<const Value> arguments, Arena& arena) {
-  const Invocation call{.arguments = arguments, .is_for_index = true};
+Value invoke_for_index(Runtime& runtime, Oid oid, Invocation call, Arena& arena) {
+  call.is_for_index = true;
   const Value own = invoke(runtime, oid, call, arena);
   if (has_default_settings(runtime)) return own;
   const std::size_t mark = runtime.settings.mark();
@@ -150,10 +152,11 @@ Value invoke_for_index(Runtime& runtime, Oid oid, std::span<const Value> argumen
 Value call_function(const Expr& call, EvalContext& context) {
   const Arguments values = arguments_of(call, context);
   Runtime& runtime = context.environment->session();
+  const Invocation invocation{.arguments = {values.data(), values.size()}, .written = call.args};
   // Only an index's expressions are evaluated in an environment of their own.
   if (context.environment != &runtime)
-    return invoke_for_index(runtime, call.index, {values.data(), values.size()}, *context.arena);
-  return invoke(runtime, call.index, {.arguments = {values.data(), values.size()}}, *context.arena);
+    return invoke_for_index(runtime, call.index, invocation, *context.arena);
+  return invoke(runtime, call.index, invocation, *context.arena);
 }
 
 // As in PostgreSQL, the function runs to its end before the first row is read.
@@ -177,7 +180,8 @@ class ReturnedRows final : public ValueSet {
 std::unique_ptr<ValueSet> open_function(const Call& call) {
   Runtime& runtime = call.environment().session();
   auto rows = std::make_unique<ReturnedRows>(runtime);
-  invoke(runtime, call.expr.index, {call.args, &rows->store}, call.arena());
+  invoke(runtime, call.expr.index, {.arguments = call.args, .rows = &rows->store, .written = call.expr.args},
+         call.arena());
   return rows;
 }
 
@@ -287,8 +291,9 @@ void check_body(Runtime& runtime, const Routine& routine) {
   OwnSettings settings(runtime, routine);
   (void)runtime.take_snapshot();
   without_location([&] {
-    const std::unique_ptr<Program> program = routine::compile(runtime, routine);
-    if (routine.language == Language::kSql) Activation(runtime, *program, nullptr, false).check_statements();
+    const std::unique_ptr<Program> program = routine::compile(runtime, instance_of(routine, TypeId::kInt4));
+    if (routine.language == Language::kSql && !is_polymorphic(routine))
+      Activation(runtime, *program, nullptr, false).check_statements();
   });
   settings.restore();
 }

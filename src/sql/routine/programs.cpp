@@ -1,21 +1,23 @@
 #include "sql/routine/programs.h"
 
+#include "sql/catalog/polymorphism.h"
 #include "sql/exec/runtime.h"
 
 namespace tideline::sql::routine {
 
 std::shared_ptr<Programs> make_programs(MemoryBudget& budget) { return std::make_shared<Programs>(budget); }
 
-std::shared_ptr<const Program> Programs::get(Runtime& runtime, const Routine& routine, Oid trigger_table) {
+std::shared_ptr<const Program> Programs::get(Runtime& runtime, const Routine& routine, Oid trigger_table,
+                                             TypeId settled) {
   constexpr std::size_t kMostRemembered = 256;
-  const Key key(routine.oid, trigger_table);
+  const Key key(routine.oid, trigger_table != 0 ? trigger_table : static_cast<Oid>(settled));
   if (runtime.recent_programs.size() > kMostRemembered) runtime.recent_programs.clear();
   std::shared_ptr<const Program> program = runtime.recent_programs[key].lock();
   if (program && program->meaning.holds_for(runtime)) [[likely]]
     return program;
   program = find(runtime, key);
   if (!program) {
-    std::shared_ptr<Program> made = compile(runtime, routine, trigger_table);
+    std::shared_ptr<Program> made = compile(runtime, instance_of(routine, settled), trigger_table);
     if (std::cmp_greater(made->memory.bytes(), limit_)) return made;
     add(key, made);
     made->memory.move_to(&account);

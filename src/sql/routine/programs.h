@@ -13,7 +13,7 @@ class Programs {
 
   // The routine as the session's present catalog, role and settings have it. Compiles it if need be.
   [[nodiscard]] std::shared_ptr<const Program> get(Runtime& runtime, const Routine& routine,
-                                                   Oid trigger_table);
+                                                   Oid trigger_table, TypeId settled);
   [[nodiscard]] bool is_full() const { return account.held() > limit_; }
 
   MemoryAccount account;

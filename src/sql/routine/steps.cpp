@@ -1,4 +1,5 @@
 // The steps that assign, branch, repeat and run SQL.
+#include "sql/expr/parts.h"
 #include "sql/routine/activation.h"
 #include "sql/routine/calls.h"
 #include "sql/types/array.h"
@@ -109,15 +110,7 @@ void Activation::assign_element(const Assign& step) {
       return charge(cell.bytes.capacity() - capacity);
     }
   }
-  ArrayReader old(held.is_null() ? make_array({}, arena_) : held);
-  const std::int64_t at = subscript.as_integer();
-  const std::int64_t first = old.size() == 0 ? at : old.lower_bound();
-  ArrayBuilder changed(static_cast<std::int32_t>(std::min(first, at)));
-  for (std::int64_t i = std::min(first, at); i <= at || !old.done(); ++i) {
-    const Value before = i >= first && !old.done() ? old.next() : Value();
-    changed.add(i == at ? element : before);
-  }
-  assign(step.target, {{}, type, changed.finish(arena_)});
+  assign(step.target, {{}, type, with_element(held, subscript, element, arena_)});
 }
 
 Activation::Flow Activation::perform(const Choice& choice) {

@@ -29,6 +29,7 @@ Value format_type(const Call& call) {
         call.environment().name_of_object(kRegtype, call.oid(0)).value_or(call.oid(0) == 0 ? "-" : "???"));
   const auto modifier = static_cast<std::int32_t>(call[1].is_null() ? -1 : call.integer(1));
   if (*type == kBpchar && modifier < 0 && !call[1].is_null()) return Value::bytes("bpchar");
+  if (*type == kBit && modifier < 0 && !call[1].is_null()) return Value::bytes(R"("bit")");
   return call.keep(type_name({*type, modifier}));
 }
 

@@ -23,7 +23,7 @@ bool may_see(const Catalog& catalog, Environment& environment, const Object* obj
   return object == nullptr || environment.session().may(catalog, *object, kAnyPrivilege);
 }
 
-using Name = std::pair<Oid, std::string_view>;  // With schema 0, it is NULL.
+using Name = std::pair<Oid, std::string>;  // With schema 0, it is NULL.
 
 // Adds the three columns that name an object, such as table_catalog, table_schema and table_name.
 template <class Row>
@@ -59,11 +59,18 @@ constexpr std::array<std::string_view, 3> kDomain = {"domain_catalog", "domain_s
 constexpr std::array<std::string_view, 3> kUdt = {"udt_catalog", "udt_schema", "udt_name"};
 
 Name name_of(const Object* object) { return object != nullptr ? Name{object->schema, object->name} : Name{}; }
-Name name_of_relation(const Relation& r, const Catalog& /*catalog*/) { return {r->schema, r->name}; }
-Name name_of_constraint(const Constraint& r, const Catalog& /*catalog*/) { return {r->schema(), r->name}; }
+Name name_of_relation(const Relation& r, const Catalog& /*catalog*/) {
+  return {r->schema, std::string(r->name)};
+}
+Name name_of_constraint(const Constraint& r, const Catalog& /*catalog*/) {
+  return {r->schema(), std::string(r->name)};
+}
 Name name_of_type(TypeId type, const Catalog& catalog) {
-  return is_user_type(type) ? name_of(find_user_type(catalog, static_cast<Oid>(type)))
-                            : Name{kCatalogSchemaOid, info_of(type).name};
+  if (static_cast<Oid>(type) < kFirstUserOid) return {kCatalogSchemaOid, std::string(info_of(type).name)};
+  std::set<Oid> definer;
+  add_definer_of({type}, definer);
+  auto [schema, name] = name_of(find_user_type(catalog, *definer.begin()));
+  return {schema, is_array(type) ? "_" + name : name};
 }
 
 template <char... Kinds>
@@ -74,6 +81,7 @@ std::vector<Relation> visible_relations(const Catalog& catalog, Environment& env
 }
 
 std::optional<int> character_length(Type type) {
+  if (is_bits(type.id) && type.modifier >= 0) return type.modifier;
   if ((type.id != kVarchar && type.id != kBpchar) || type.modifier < 0) return std::nullopt;
   return type.modifier - kModifierBias;
 }
@@ -95,7 +103,7 @@ std::optional<int> datetime_precision(Type type) {
   if (type.id == kDate) return 0;
   if (type.id == kInterval)
     return std::min(IntervalLimits::from_modifier(type.modifier).precision, kMicroseconds);
-  if (type.id != kTimestamp && type.id != kTimestampTz) return std::nullopt;
+  if (type.id != kTime && type.id != kTimestamp && type.id != kTimestampTz) return std::nullopt;
   return type.modifier < 0 ? kMicroseconds : type.modifier;
 }
 
@@ -105,7 +113,7 @@ void describe_type(Builder<Row>& view, Type (*type_of)(const Row&)) {
   const auto of_type = [type_of](auto read) { return [=](const Row& row) { return read(type_of(row)); }; };
   view.with("data_type", kVarchar, of_type([](Type type) {
               if (is_array(type.id)) return std::string("ARRAY");
-              return is_enum(type.id) ? "USER-DEFINED" : type_name(type.id);
+              return type.oid() >= kFirstUserOid ? "USER-DEFINED" : type_name(type.id);
             }))
       .with("character_maximum_length", kInt4, of_type(character_length))
       .with("character_octet_length", kInt4, of_type([](Type type) {
@@ -201,16 +209,18 @@ SystemView columns() {
       return r.identity != nullptr ? ViewValue(std::to_string(r.identity->rules.*rule)) : ViewValue();
     };
   };
+  const auto expression_if_generated = [](bool generated) {
+    return [generated](R r, const Reader& reader) {
+      if (r.attribute->default_oid == 0 || r.attribute->is_generated() != generated) return ViewValue();
+      return ViewValue(
+          expression_text(r.attribute->column->default_value, r.relation->table, {reader.environment}));
+    };
+  };
   Builder<ListedColumn> view(13003, "columns", list_columns);
   view.naming(kTable, [](R r, const Catalog& catalog) { return name_of_relation(r.relation, catalog); })
       .with("column_name", kName, [](R r) { return r.attribute->name; })
       .with("ordinal_position", kInt4, [](R r) { return r.attribute->number; })
-      .with("column_default", kVarchar,
-            [](R r, const Reader& reader) {
-              if (r.attribute->default_oid == 0) return ViewValue();
-              return ViewValue(expression_text(r.attribute->column->default_value, r.relation->table,
-                                               {reader.environment}));
-            })
+      .with("column_default", kVarchar, expression_if_generated(false))
       .with("is_nullable", kYesOrNo, [](R r) {
         return yes_or_no((r.attribute->column == nullptr || !r.attribute->column->not_null) &&
                          (r.domain == nullptr || r.domain->not_null.oid == 0));
@@ -235,8 +245,8 @@ SystemView columns() {
       .column("identity_minimum", kVarchar, of_identity(&txn::SequenceRules::min))
       .column("identity_cycle", kYesOrNo,
               [](R r) { return yes_or_no(r.identity != nullptr && r.identity->rules.cycle); })
-      .column("is_generated", kVarchar, "NEVER")
-      .column("generation_expression", kVarchar, Value())
+      .column("is_generated", kVarchar, [](R r) { return r.attribute->is_generated() ? "ALWAYS" : "NEVER"; })
+      .column("generation_expression", kVarchar, expression_if_generated(true))
       .column("is_updatable", kYesOrNo, [](R r) { return yes_or_no(r.relation->kind == 'r'); })
       .build();
 }

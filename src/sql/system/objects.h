@@ -26,6 +26,7 @@ struct Attribute {
   [[nodiscard]] Oid type_oid() const {
     return NamedType{type, column != nullptr ? column->domain : domain}.oid();
   }
+  [[nodiscard]] bool is_generated() const { return column != nullptr && column->generated; }
   [[nodiscard]] Identity identity() const { return column != nullptr ? column->identity : Identity::kNone; }
 
   int number = 0;

@@ -33,9 +33,11 @@ SystemView pg_class() {
       .column("relnamespace", kOid, &ListedRelation::schema)
       .column("relowner", kOid, &ListedRelation::owner)
       .column("relkind", kChar, &ListedRelation::kind)
-      .column(
-          "relam", kOid,
-          [](Relation r) { return r->kind == 'i' ? kBtreeMethodOid : (r->kind == 'r' ? kHeapMethodOid : 0); })
+      .column("relam", kOid,
+              [](Relation r) {
+                if (r->index != nullptr && r->index->inverted) return kGinMethodOid;
+                return r->kind == 'i' ? kBtreeMethodOid : (r->kind == 'r' ? kHeapMethodOid : 0);
+              })
       .column("relhasindex", kBool, has_indexes)
       .column("relhastriggers", kBool, has_triggers)
       .column("relhasrules", kBool, [](Relation r) { return r->kind == 'v'; })
@@ -83,7 +85,13 @@ SystemView pg_attribute() {
               [](R r, const Reader& reader) {
                 return type_oid_of(r, reader) == r.attribute.type.oid() ? r.attribute.type.modifier : -1;
               })
-      .column("attndims", kInt2, 0)
+      .column("attndims", kInt2,
+              [](R r) {
+                return r.attribute.column != nullptr && r.attribute.column->domain == 0 &&
+                               is_array(r.attribute.type.id)
+                           ? 1
+                           : 0;
+              })
       .column("attnotnull", kBool,
               [](R r) { return r.attribute.column != nullptr && r.attribute.column->not_null; })
       .column("atthasdef", kBool, [](R r) { return r.attribute.default_oid != 0; })
@@ -92,7 +100,8 @@ SystemView pg_attribute() {
       .column("attcollation", kOid, [](R r) { return collation_of(r.attribute.type); })
       .column("attstorage", kChar, [](R r) { return storage_of(r.attribute.type.id); })
       .column("attalign", kChar, 'c')
-      .columns({"attgenerated", "attcompression"}, kChar, '\0')
+      .column("attgenerated", kChar, [](R r) { return r.attribute.is_generated() ? 's' : '\0'; })
+      .column("attcompression", kChar, '\0')
       .column("attislocal", kBool, true)
       .column("attinhcount", kInt2, 0)
       .column("atthasmissing", kBool, false)

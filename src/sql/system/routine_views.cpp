@@ -26,7 +26,7 @@ constexpr ListedLanguage kPlpgsql{13500, "plpgsql"};
 bool is_built_in(const Routine& routine) { return routine.oid < kFirstUserOid; }
 
 ListedLanguage language_of(const Routine& routine) {
-  if (is_built_in(routine)) return kInternal;
+  if (is_built_in(routine) || routine.is_aggregate()) return kInternal;
   return routine.language == Language::kSql ? kSql : kPlpgsql;
 }
 
@@ -66,8 +66,10 @@ const std::vector<std::pair<Routine, char>>& built_in_routines() {
 std::vector<ListedRoutine> own_routines(const Catalog& catalog, Environment& /*environment*/) {
   std::vector<ListedRoutine> all;
   all.reserve(catalog.routines.size());
-  for (const auto& [oid, routine] : catalog.routines)
-    all.push_back({routine.get(), routine->is_procedure ? 'p' : 'f'});
+  for (const auto& [oid, routine] : catalog.routines) {
+    const char kind = routine->is_aggregate() ? 'a' : 'f';
+    all.push_back({routine.get(), routine->is_procedure ? 'p' : kind});
+  }
   return all;
 }
 
@@ -151,6 +153,41 @@ SystemView pg_proc() {
       .build();
 }
 
+// Only users' aggregates. It names functions as text, since built-in ones have no regproc.
+SystemView pg_aggregate() {
+  using R = const ListedRoutine&;
+  const auto aggregates = [](const Catalog& catalog, Environment& environment) {
+    std::vector<ListedRoutine> all = own_routines(catalog, environment);
+    std::erase_if(all, [](R r) { return !r->is_aggregate(); });
+    return all;
+  };
+  const auto name_of = [](AggregateParts::Callee AggregateParts::* part) {
+    return [part](R r, const Reader& reader) -> std::string {
+      const AggregateParts::Callee& callee = r->aggregate.*part;
+      if (callee.routine != 0) return object_name(kRegproc, callee.routine, reader.environment);
+      return callee ? callee.built_in : "-";
+    };
+  };
+  return ViewBuilder<ListedRoutine>(2600, "pg_aggregate", aggregates)
+      .column("aggfnoid", kRegproc, [](R r) { return r->oid; })
+      .column("aggkind", kChar, 'n')
+      .column("aggnumdirectargs", kInt2, 0)
+      .column("aggtransfn", kText, name_of(&AggregateParts::step))
+      .column("aggfinalfn", kText, name_of(&AggregateParts::last))
+      .columns(
+          {"aggcombinefn", "aggserialfn", "aggdeserialfn", "aggmtransfn", "aggminvtransfn", "aggmfinalfn"},
+          kRegproc, 0)
+      .columns({"aggfinalextra", "aggmfinalextra"}, kBool, false)
+      .columns({"aggfinalmodify", "aggmfinalmodify"}, kChar, 'r')
+      .columns({"aggsortop", "aggmtranstype"}, kOid, 0)
+      .column("aggtranstype", kOid, [](R r) { return r->aggregate.state.oid(); })
+      .columns({"aggtransspace", "aggmtransspace"}, kInt4, 0)
+      .column("agginitval", kText,
+              [](R r) { return only_if(r->aggregate.has_initial, r->aggregate.initial); })
+      .column("aggminitval", kText, Value())
+      .build();
+}
+
 SystemView pg_language() {
   using R = const ListedLanguage&;
   const auto languages = [](const Catalog&, Environment&) { return std::vector{kInternal, kSql, kPlpgsql}; };
@@ -167,7 +204,7 @@ SystemView pg_language() {
 }
 
 std::string type_text(const NamedType& type, const FormatContext& names) {
-  return is_polymorphic(type.type.id) ? "\"any\"" : object_name(kRegtype, type.oid(), names);
+  return type.type.id == kAnyType ? "\"any\"" : object_name(kRegtype, type.oid(), names);
 }
 
 SystemView standard_routines() {
@@ -221,10 +258,12 @@ std::optional<std::string> arguments_text(const Routine& routine, Environment& s
     if (!list.empty()) list += ", ";
     if (parameter.mode != ParameterMode::kIn || routine.is_procedure) list += kWords.at(parameter.mode);
     list += parameter_text(parameter, session);
-    if (WithDefaults && !parameter.default_text.empty())
-      list += " DEFAULT " +
-              deparse(*bind_stored(parameter.default_text, parameter.type.type.id, session.catalog()), {},
-                      false, &session);
+    if (!WithDefaults || parameter.default_text.empty()) continue;
+    list += " DEFAULT ";
+    list += is_polymorphic(parameter.type.type.id)
+                ? "NULL::unknown"
+                : deparse(*bind_stored(parameter.default_text, parameter.type.type.id, session.catalog()), {},
+                          false, &session);
   }
   return list;
 }
@@ -265,6 +304,8 @@ std::string options_text(const Routine& routine) {
 }
 
 std::optional<std::string> definition_text(const Routine& routine, Environment& session) {
+  if (routine.is_aggregate())
+    throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is an aggregate function", routine.name);
   std::string quote = fmt::format("${}", routine.kind());
   while (routine.body.contains(quote)) quote += 'x';
   const std::optional<std::string> result = result_text(routine, session);
@@ -299,7 +340,7 @@ Value is_visible(const Call& call) {
 }  // namespace
 
 void add_routine_views(std::vector<SystemView>& views) {
-  for (const auto view : {pg_proc, pg_language, standard_routines}) views.push_back(view());
+  for (const auto view : {pg_proc, pg_aggregate, pg_language, standard_routines}) views.push_back(view());
   views.back().schema = kInformationSchemaOid;
 }
 

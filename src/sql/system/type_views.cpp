@@ -14,7 +14,7 @@ constexpr Oid kCCollationOid = 950;
 constexpr Oid kFirstOperatorClassOid = 4216;
 // The first stands for each type's own order.
 constexpr auto kOperatorClasses = std::to_array<std::string_view>(
-    {"default_ops", "text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops"});
+    {"default_ops", "text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops", "jsonb_path_ops"});
 
 using Named = std::pair<Oid, std::string_view>;
 ViewValue system_owner(const Named& /*row*/, const Reader& reader) {
@@ -81,7 +81,7 @@ SystemView pg_type() {
       .column("typispreferred", kBool, [](R r) { return r.user == nullptr && r.info.preferred; })
       .column("typisdefined", kBool, true)
       .column("typdelim", kChar, ',')
-      .column("typelem", kOid, [=](R r) { return oid_of(r.info.element); })
+      .column("typelem", kOid, [=](R r) { return r.is_domain() ? 0 : oid_of(r.info.element); })
       .column("typarray", kOid, [=](R r) { return r.is_domain() ? 0 : oid_of(r.info.array); })
       .column("typinput", kRegproc,
               [](R r) { return r.name.starts_with('_') && is_array(r.info.id) ? kArrayInputOid : 0; })
@@ -133,7 +133,7 @@ SystemView pg_enum() {
 
 SystemView pg_am() {
   const auto methods = [](const Catalog&, Environment&) {
-    return std::vector<Named>{{kHeapMethodOid, "heap"}, {kBtreeMethodOid, "btree"}};
+    return std::vector<Named>{{kHeapMethodOid, "heap"}, {kBtreeMethodOid, "btree"}, {kGinMethodOid, "gin"}};
   };
   return ViewBuilder<Named>(2601, "pg_am", methods)
       .column("oid", kOid, &Named::first)
@@ -151,7 +151,8 @@ SystemView pg_opclass() {
   };
   return ViewBuilder<Named>(2616, "pg_opclass", classes)
       .column("oid", kOid, &Named::first)
-      .column("opcmethod", kOid, kBtreeMethodOid)
+      .column("opcmethod", kOid,
+              [](const Named& r) { return r.second == "jsonb_path_ops" ? kGinMethodOid : kBtreeMethodOid; })
       .column("opcname", kName, &Named::second)
       .column("opcnamespace", kOid, kCatalogSchemaOid)
       .column("opcowner", kOid, system_owner)

@@ -105,6 +105,7 @@ class ViewBuilder {
 
 inline constexpr Oid kHeapMethodOid = 2;
 inline constexpr Oid kBtreeMethodOid = 403;
+inline constexpr Oid kGinMethodOid = 2742;
 [[nodiscard]] Oid collation_of(Type type);
 [[nodiscard]] char storage_of(TypeId type);
 [[nodiscard]] Oid operator_class_oid(std::string_view name);  // An empty name is the type's own.

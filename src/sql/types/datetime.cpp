@@ -120,6 +120,7 @@ std::int64_t convert_datetime(TypeId from, TypeId to, std::int64_t value, const 
   }
   if (from == TypeId::kTimestampTz) value = to_local(value, zone);
   if (to == TypeId::kDate) return floor_divide(value, kMicrosPerDay);
+  if (to == TypeId::kTime) return floor_modulo(value, kMicrosPerDay);
   Int128 time = from == TypeId::kDate ? Int128{value} * kMicrosPerDay : value;
   if (to == TypeId::kTimestampTz) time = to_instant(time, zone);
   if (saturate)

@@ -83,7 +83,19 @@ class DatetimeParser {
     if (!infinity_) settle();
   }
 
+  // A date may come first, and a zone last. Neither counts.
+  void read_time_of_day(const std::vector<Field>& fields) {
+    const bool is_now = fields.size() == 1 && fields[0].text == "now";
+    const bool has_date = fields.size() > 1 && fields[0].kind == FieldKind::kDate &&
+                          (fields[1].kind == FieldKind::kTime || fields.back().kind == FieldKind::kDate);
+    if (!has_date && !is_now) set_date(0);
+    read(fields);
+    if (overflows_ || time_of_day_ > kMicrosPerDay) throw DatetimeFault::kFieldRange;
+    if (!has(kClock) || (zone_ && !has_date)) throw DatetimeFault::kSyntax;
+  }
+
   [[nodiscard]] std::int64_t result(TypeId type) const {
+    if (type == TypeId::kTime) return time_of_day_;
     if (infinity_)
       return type == TypeId::kDate ? std::clamp(*infinity_, kDateMinusInfinity, kDateInfinity) : *infinity_;
     if (type == TypeId::kDate) return checked_date(date_.to_date());
@@ -186,6 +198,7 @@ class DatetimeParser {
     }
     if (size != 4 && size != 6) throw DatetimeFault::kSyntax;
     claim(kClock);
+    overflows_ = small_number(digits.substr(2, 2)) > 59 || small_number(digits.substr(4)) > 60;
     time_of_day_ = small_number(digits.substr(0, 2)) * kMicrosPerHour +
                    small_number(digits.substr(2, 2)) * kMicrosPerMinute +
                    small_number(digits.substr(4)) * kMicrosPerSecond +
@@ -312,6 +325,7 @@ class DatetimeParser {
   bool before_christ_ = false;
   bool afternoon_ = false;
   bool after_t_ = false;
+  bool overflows_ = false;  // The minutes or seconds of HHMMSS. A timestamp carries them over.
 };
 
 // The number in two digits, or one too large for any field.
@@ -334,7 +348,8 @@ std::optional<std::int64_t> parse_iso_offset(std::string_view text) {
 std::optional<std::int64_t> parse_iso(TypeId type, std::string_view text, const TimeZone& zone) {
   constexpr std::size_t kDateLength = 10;
   constexpr std::size_t kTimestampLength = 19;
-  if (text.size() < kDateLength || text[4] != '-' || text[7] != '-') return std::nullopt;
+  if (type == TypeId::kTime || text.size() < kDateLength || text[4] != '-' || text[7] != '-')
+    return std::nullopt;
   const CivilDate date{100 * pair_at(text, 0) + pair_at(text, 2), pair_at(text, 5), pair_at(text, 8)};
   if (date.year < 1 || date.year > 9999 || date.month < 1 || date.month > 12 || date.day < 1 ||
       (date.day > 28 && date.day > date.days_in_month()))
@@ -371,7 +386,8 @@ std::int64_t parse_datetime(TypeId type, std::string_view text, const FormatCont
   if (const std::optional<std::int64_t> usual = parse_iso(type, text, context.time_zone)) return *usual;
   DatetimeParser parser(context);
   try {
-    parser.read(split_fields(text, is_keyword));
+    const std::vector<Field> fields = split_fields(text, is_keyword);
+    type == TypeId::kTime ? parser.read_time_of_day(fields) : parser.read(fields);
   } catch (DatetimeFault fault) {
     if (fault == DatetimeFault::kFieldRange) {
       throw SqlError(sqlstate::kDatetimeOverflow, "date/time field value out of range: \"{}\"", text)
@@ -384,7 +400,7 @@ std::int64_t parse_datetime(TypeId type, std::string_view text, const FormatCont
                      text);
     }
     throw SqlError(sqlstate::kInvalidDatetimeFormat, "invalid input syntax for type {}: \"{}\"",
-                   type == TypeId::kTimestamp ? "timestamp" : info_of(type).sql_name, text);
+                   type == TypeId::kTimestampTz ? info_of(type).sql_name : info_of(type).name, text);
   }
   return parser.result(type);
 }

@@ -6,12 +6,16 @@
 
 #include "sql/types/array.h"
 #include "sql/types/big_endian.h"
+#include "sql/types/bits.h"
 #include "sql/types/interval.h"
 #include "sql/types/json.h"
+#include "sql/types/json_path.h"
 #include "sql/types/log_position.h"
+#include "sql/types/network.h"
 #include "sql/types/numeric.h"
 #include "sql/types/object_names.h"
 #include "sql/types/text.h"
+#include "sql/types/tid.h"
 
 namespace tideline::sql {
 namespace {
@@ -123,12 +127,21 @@ Value parse_unmodified(Type type, std::string_view text, const FormatContext& co
     case kLsn:
       if (const Result<Lsn> position = Lsn::parse(text)) return position_value(*position);
       throw invalid_input("pg_lsn", text);
+    case kBit:
+    case kVarbit:
+      return parse_bits(text, arena);
+    case kInet:
+    case kCidr:
+      return parse_network(type.id, text).to_value(arena);
+    case kTime:
     case kDate:
     case kTimestamp:
     case kTimestampTz:
       return Value::integer(parse_datetime(type.id, text, context));
     case kInterval:
       return parse_interval(text, IntervalLimits::from_modifier(type.modifier)).to_value(arena);
+    case kJsonpath:
+      return Value::bytes(arena.copy(JsonPath::parse(text).to_string()));
     case kJson:
       check_json(text);
       return Value::bytes(text);
@@ -145,6 +158,7 @@ Value parse_unmodified(Type type, std::string_view text, const FormatContext& co
     case kTrigger:
       throw unsupported("a value of type trigger");
     default:
+      refuse_tid(type.id);
       if (is_composite(type.id)) return parse_composite_text(type.id, text, context, arena);
       if (is_enum(type.id)) return Value::integer(context.read_label(type.id, text));
       if (is_oid(type.id)) return Value::integer(parse_object_name(type.id, text, context));
@@ -176,6 +190,17 @@ Value read_binary(TypeId type, BinaryReader& in, const FormatContext& context, A
       return Value::bytes(in.take(kUuidBytes));
     case kLsn:
       return position_value(Lsn(in.get<std::uint64_t>()));
+    case kBit:
+    case kVarbit:
+      return parse_bits_binary(in, arena);
+    case kInet:
+    case kCidr:
+      return parse_network_binary(type, in).to_value(arena);
+    case kTime: {
+      const auto time = in.get<std::int64_t>();
+      if (time < 0 || time > kMicrosPerDay) throw SqlError(sqlstate::kDatetimeOverflow, "time out of range");
+      return Value::integer(time);
+    }
     case kDate: {
       const std::int64_t date = in.get<std::int32_t>();
       return Value::integer(is_finite_date(date) ? checked_date(date) : date);
@@ -191,7 +216,7 @@ Value read_binary(TypeId type, BinaryReader& in, const FormatContext& context, A
       if (is_oid(type)) return Value::integer(in.get<Oid>());
       if (is_composite(type)) return parse_composite_binary(type, in.take_rest(), context, arena);
       if (is_array(type)) return parse_array_binary(info_of(type).element, in.take_rest(), context, arena);
-      if (type == kJsonb && in.get<char>() != kJsonbVersion) {
+      if ((type == kJsonb || type == kJsonpath) && in.get<char>() != kJsonbVersion) {
         throw SqlError(sqlstate::kInvalidBinaryRepresentation, "unsupported jsonb version number");
       }
       const ByteView text = in.take_rest();
@@ -285,6 +310,11 @@ void write_text(TypeId type, Value value, const FormatContext& context, Bytes& o
       if (value.as_integer() > 0x7F) out += fmt::format("\\{:o}", value.as_integer());
       if (value.as_integer() > 0 && value.as_integer() <= 0x7F) out += static_cast<char>(value.as_integer());
       return;
+    case kInet:
+    case kCidr:
+      return write_network(type, value, out);
+    case kTime:
+      return write_clock_time(static_cast<std::uint64_t>(value.as_integer()), out);
     case kUuid:
       return write_uuid(value.as_bytes(), out);
     case kLsn:
@@ -304,6 +334,7 @@ void write_text(TypeId type, Value value, const FormatContext& context, Bytes& o
     case kOidVector:
       return write_vector(value, out);
     default:
+      refuse_tid(type);
       if (is_composite(type)) return write_composite_text(value, context, out);
       if (is_enum(type)) return context.write_label(type, value.as_integer(), out);
       if (is_array(type)) return write_array_text(info_of(type).element, value, context, out);
@@ -339,7 +370,10 @@ void write_binary(TypeId type, Value value, const FormatContext& context, Bytes&
     case Representation::kComposite:
       return write_composite_binary(value, context, out);
     default:
-      if (type == kJsonb) out += kJsonbVersion;
+      refuse_tid(type);
+      if (is_bits(type)) return write_bits_binary(value, out);
+      if (is_network(type)) return write_network_binary(type, value, out);
+      if (type == kJsonb || type == kJsonpath) out += kJsonbVersion;
       out += value.as_bytes();
   }
 }
@@ -359,6 +393,10 @@ Value apply_modifier(Type type, Value value, bool explicit_cast, Arena& arena) {
       return fit_string(type, value.as_bytes(), explicit_cast, arena);
     case kNumeric:
       return numeric_fit(value, NumericLimits::from_modifier(type.modifier), arena);
+    case kBit:
+    case kVarbit:
+      return fit_bits(type, value, explicit_cast, arena);
+    case kTime:
     case kTimestamp:
     case kTimestampTz:
       if (!is_finite_timestamp(value.as_integer())) return value;

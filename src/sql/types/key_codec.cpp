@@ -8,6 +8,7 @@
 #include "sql/types/array.h"
 #include "sql/types/big_endian.h"
 #include "sql/types/interval.h"
+#include "sql/types/json.h"
 #include "sql/types/json_items.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
@@ -77,6 +78,18 @@ void append_interval(const Interval& interval, Bytes& out) {
   append_integer(static_cast<std::int64_t>(span % kMicrosPerDay), out);
 }
 
+// Each field has its type before it, so that the key can be read without the catalog.
+void append_composite(Value row, Bytes& out) {
+  out += kPresent;
+  for (CompositeReader fields(row); !fields.done();) {
+    const FieldValue field = fields.next();
+    require_comparable(field.type, "ordering");
+    append_integer(static_cast<Oid>(field.type), out);
+    append_key(field.type, field.value, {}, out);
+  }
+  append_integer(0, out);
+}
+
 class KeyReader {
  public:
   KeyReader(ByteView& key, bool inverted, Arena& arena)
@@ -106,6 +119,10 @@ class KeyReader {
       }
       case Representation::kArray:
         return array(info.element);
+      case Representation::kComposite:
+        return composite();
+      case Representation::kJsonb:
+        return jsonb();
       default:
         return bytes();
     }
@@ -186,6 +203,43 @@ class KeyReader {
     return make_array(elements, arena_, static_cast<std::int32_t>(integer()));
   }
 
+  Value composite() {
+    byte();
+    CompositeBuilder row;
+    while (const std::int64_t oid = integer()) {
+      const TypeId type{static_cast<Oid>(oid)};
+      row.add({{}, type, take(type)});
+    }
+    return row.finish(arena_);
+  }
+
+  Value jsonb() {
+    ByteView sort_key = bytes().as_bytes();
+    if (sort_key.empty()) return Value::bytes("[]");
+    std::string text;
+    KeyReader(sort_key, false, arena_).write_json(text);
+    return Value::bytes(arena_.copy(text));
+  }
+
+  // Undoes jsonb_sort_key().
+  void write_json(std::string& out) {
+    const auto kind = static_cast<JsonKind>(byte());
+    if (kind == JsonKind::kNumber) return write_numeric(numeric(), out);
+    if (kind == JsonKind::kString) return append_quoted_json(bytes().as_bytes(), out);
+    if (kind < JsonKind::kArray) {
+      const std::string_view truth = byte() == 't' ? "true" : "false";
+      out += kind == JsonKind::kNull ? "null" : truth;
+      return;
+    }
+    const bool is_object = kind == JsonKind::kObject;
+    out += is_object ? '{' : '[';
+    for (std::uint64_t i = 0, count = big_endian(4, 0); i < count; ++i) {
+      if (i > 0) out += is_object && i % 2 == 1 ? ": " : ", ";
+      write_json(out);
+    }
+    out += is_object ? '}' : ']';
+  }
+
   ByteView& key_;
   int mask_;
   Arena& arena_;
@@ -223,7 +277,8 @@ void append_key(TypeId type, Value value, KeyOrder order, Bytes& out) {
       append_interval(Interval::of(value), out);
       break;
     case Representation::kComposite:
-      throw unsupported("a whole row as a key");
+      append_composite(value, out);
+      break;
     case Representation::kJsonb:
       append_bytes(jsonb_sort_key(value.as_bytes()), out);
       break;

@@ -10,14 +10,14 @@ namespace {
 
 constexpr std::string_view kOtherPostgresTypes =
     " aclitem any anyarray anycompatible anycompatiblearray anyelement anyenum anynonarray anyrange "
-    "event_trigger internal bit box cid cidr circle cstring datemultirange daterange inet int4multirange "
+    "event_trigger internal box cid circle cstring datemultirange daterange int4multirange "
     "int4range"
-    " int8multirange int8range jsonpath line lseg macaddr macaddr8 money nummultirange numrange "
+    " int8multirange int8range line lseg macaddr macaddr8 money nummultirange numrange "
     "path"
     " pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper "
     "regoperator"
-    " tid time timetz tsmultirange tsquery tsrange tstzmultirange tstzrange tsvector"
-    " txid_snapshot varbit xid xid8 xml ";
+    " timetz tsmultirange tsquery tsrange tstzmultirange tstzrange tsvector"
+    " txid_snapshot xid xid8 xml ";
 
 Oid parse_oid(std::string_view text) {
   const std::int64_t value = parse_integer(TypeId::kInt8, text);

@@ -7,6 +7,7 @@
 #include "sql/types/interval.h"
 #include "sql/types/io.h"
 #include "sql/types/numeric.h"
+#include "sql/types/tid.h"
 
 namespace tideline::sql {
 namespace {
@@ -36,16 +37,22 @@ constexpr auto kScalars = std::to_array<Scalar>({
     {kRegproc, "regproc", "regproc", 4, 'N', false, R::kInteger, 1008},
     {kText, "text", "text", -1, 'S', true, R::kBytes, 1009},
     {kOid, "oid", "oid", 4, 'N', true, R::kInteger, 1028},
+    {kTid, "tid", "tid", -1, 'U', false, R::kBytes, 1010},
     {kJson, "json", "json", -1, 'U', false, R::kBytes, 199},
+    {kCidr, "cidr", "cidr", -1, 'I', false, R::kBytes, 651},
     {kFloat4, "float4", "real", 4, 'N', false, R::kFloat, 1021},
     {kFloat8, "float8", "double precision", 8, 'N', true, R::kFloat, 1022},
     {kUnknown, "unknown", "unknown", -2, 'X', false, R::kBytes, 0},
+    {kInet, "inet", "inet", -1, 'I', true, R::kBytes, 1041},
     {kBpchar, "bpchar", "character", -1, 'S', false, R::kPaddedBytes, 1014},
     {kVarchar, "varchar", "character varying", -1, 'S', false, R::kBytes, 1015},
     {kDate, "date", "date", 4, 'D', false, R::kInteger, 1182},
+    {kTime, "time", "time without time zone", 8, 'D', false, R::kInteger, 1183},
     {kTimestamp, "timestamp", "timestamp without time zone", 8, 'D', false, R::kInteger, 1115},
     {kTimestampTz, "timestamptz", "timestamp with time zone", 8, 'D', true, R::kInteger, 1185},
     {kInterval, "interval", "interval", 16, 'T', true, R::kInterval, 1187},
+    {kBit, "bit", "bit", -1, 'V', false, R::kBytes, 1561},
+    {kVarbit, "varbit", "bit varying", -1, 'V', true, R::kBytes, 1563},
     {kNumeric, "numeric", "numeric", -1, 'N', false, R::kNumeric, 1231},
     {kRegprocedure, "regprocedure", "regprocedure", 4, 'N', false, R::kInteger, 2207},
     {kRegclass, "regclass", "regclass", 4, 'N', false, R::kInteger, 2210},
@@ -56,11 +63,12 @@ constexpr auto kScalars = std::to_array<Scalar>({
     {kUuid, "uuid", "uuid", 16, 'U', false, R::kUuid, 2951},
     {kLsn, "pg_lsn", "pg_lsn", 8, 'U', false, R::kInteger, 3221},
     {kJsonb, "jsonb", "jsonb", -1, 'U', false, R::kJsonb, 3807},
+    {kJsonpath, "jsonpath", "jsonpath", -1, 'U', false, R::kBytes, 4073},
     {kRegnamespace, "regnamespace", "regnamespace", 4, 'N', false, R::kInteger, 4090},
     {kRegrole, "regrole", "regrole", 4, 'N', false, R::kInteger, 4097},
 });
 
-constexpr Oid kOidLimit = 4098;
+constexpr Oid kOidLimit = 5079;
 
 struct TypeTable {
   TypeTable() {
@@ -74,9 +82,19 @@ struct TypeTable {
       const std::string& sql_name = array_names.emplace_back(fmt::format("{}[]", type.sql_name));
       add({array, name, sql_name, -1, 'A', false, R::kArray, type.id, kUnknown});
     }
+    add_polymorphic(2283, "anyelement");
+    add_polymorphic(2277, "anyarray", TypeId{2283});
+    add_polymorphic(2776, "anynonarray");
+    add_polymorphic(3500, "anyenum");
+    add_polymorphic(5077, "anycompatible");
+    add_polymorphic(5078, "anycompatiblearray", TypeId{5077});
     add({kInt2Vector, "int2vector", "int2vector", -1, 'A', false, R::kArray, kInt2, kUnknown});
     add({kOidVector, "oidvector", "oidvector", -1, 'A', false, R::kArray, kOid, kUnknown});
   }
+  void add_polymorphic(Oid oid, std::string_view name, TypeId element = kUnknown) {
+    add({TypeId{oid}, name, name, -1, 'P', false, R::kBytes, element, kUnknown});
+  }
+
   void add(const TypeInfo& info) {
     types.push_back(info);
     positions[static_cast<Oid>(info.id)] = static_cast<std::uint8_t>(types.size());
@@ -86,6 +104,9 @@ struct TypeTable {
   std::vector<TypeInfo> types;
   std::array<std::uint8_t, kOidLimit> positions{};  // From 1; 0 for no type.
 };
+
+// No value may come to have such a type.
+bool is_only_for_signatures(const TypeInfo& type) { return type.name.starts_with("any"); }
 
 const TypeTable& table() {
   static const TypeTable types;
@@ -104,13 +125,14 @@ const TypeInfo& built_in_info(TypeId type) {
 }
 
 std::optional<TypeId> find_type(Oid oid) {
-  if (oid >= kOidLimit || table().positions[oid] == 0) return std::nullopt;
+  if (oid >= kOidLimit || table().positions[oid] == 0 || is_only_for_signatures(built_in_info(TypeId{oid})))
+    return std::nullopt;
   return TypeId{oid};
 }
 
 std::optional<TypeId> find_type(std::string_view name) {
   for (const TypeInfo& type : all_types()) {
-    if (type.name == name) return type.id;
+    if (type.name == name && !is_only_for_signatures(type)) return type.id;
   }
   return std::nullopt;
 }
@@ -132,6 +154,11 @@ std::string type_name(Type type, const FormatContext* names) {
       const auto limits = NumericLimits::from_modifier(type.modifier);
       return fmt::format("numeric({},{})", limits.precision, limits.scale);
     }
+    case kBit:
+    case kVarbit:
+      return fmt::format("{}({})", info.sql_name, type.modifier);
+    case kTime:
+      return fmt::format("time({}) without time zone", type.modifier);
     case kTimestamp:
       return fmt::format("timestamp({}) without time zone", type.modifier);
     case kTimestampTz:
@@ -160,20 +187,21 @@ TypeId array_of(TypeId element) {
 
 bool is_comparable(TypeId type) {
   if (is_array(type)) return is_comparable(info_of(type).element);
-  return type != kJson && type != kVoid && type != kTrigger && !is_composite(type);
+  return type != kJson && type != kJsonpath && type != kVoid && type != kTrigger;
 }
 
 void require_comparable(TypeId type, std::string_view operation, int location) {
   if (is_comparable(type)) return;
-  if (holds_composites(type)) throw unsupported("sorting, grouping or searching by a whole row", location);
+
   throw SqlError(sqlstate::kUndefinedFunction, "could not identify an {} operator for type {}", operation,
                  type_name(type))
       .at(location);
 }
 
 bool is_storable(TypeId type) {
-  return !is_array(type) && !is_oid(type) && !is_composite(type) && type != kTrigger && type != kUnknown &&
-         type != kVoid && type != kChar && type != kName && type != kLsn;
+  if (is_array(type)) return type != kInt2Vector && is_storable(info_of(type).element);
+  return !is_oid(type) && type != kRecord && type != kTrigger && type != kUnknown && type != kVoid &&
+         type != kChar && type != kName && type != kLsn && type != kTid && type != kJsonpath;
 }
 
 }  // namespace tideline::sql

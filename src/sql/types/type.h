@@ -27,15 +27,20 @@ enum class TypeId : Oid {
   kOid = 26,
   kOidVector = 30,  // As kInt2Vector.
   kJson = 114,
+  kCidr = 650,
   kFloat4 = 700,
   kFloat8 = 701,
   kUnknown = 705,  // A quoted literal, NULL or parameter that has not met a type yet.
+  kInet = 869,
   kBpchar = 1042,
   kVarchar = 1043,
   kDate = 1082,
+  kTime = 1083,
   kTimestamp = 1114,
   kTimestampTz = 1184,
   kInterval = 1186,
+  kBit = 1560,
+  kVarbit = 1562,
   kNumeric = 1700,
   kRegprocedure = 2202,
   kRegclass = 2205,
@@ -46,6 +51,7 @@ enum class TypeId : Oid {
   kUuid = 2950,
   kLsn = 3220,
   kJsonb = 3802,
+  kJsonpath = 4072,
   kRegnamespace = 4089,
   kRegrole = 4096,
 };
@@ -109,13 +115,13 @@ enum class Representation : std::uint8_t {
              // from 2000-01-01.
   kFloat,
   kNumeric,
-  kBytes,        // Text and bytea; json as it was written.
+  kBytes,        // Text and bytea; json as it was written; see also bits.h and network.h.
   kPaddedBytes,  // char(n): trailing spaces do not count.
   kUuid,
   kInterval,
-  kJsonb,  // Its output text. Its key cannot be read back, so it is in no index.
+  kJsonb,  // Its output text.
   kArray,
-  kComposite,  // It has no key at all.
+  kComposite,
 };
 
 struct TypeInfo {
@@ -165,6 +171,10 @@ inline constexpr std::string_view kNumberedTypes = "pg_numbered";
 [[nodiscard]] TypeId array_of(TypeId element);  // Throws if there is none.
 [[nodiscard]] constexpr bool is_integer(TypeId type) {
   return type == TypeId::kInt2 || type == TypeId::kInt4 || type == TypeId::kInt8;
+}
+[[nodiscard]] constexpr bool is_bits(TypeId type) { return type == TypeId::kBit || type == TypeId::kVarbit; }
+[[nodiscard]] constexpr bool is_network(TypeId type) {
+  return type == TypeId::kInet || type == TypeId::kCidr;
 }
 [[nodiscard]] constexpr bool is_oid(TypeId type) {
   return type == TypeId::kOid || type == TypeId::kRegclass || type == TypeId::kRegtype ||

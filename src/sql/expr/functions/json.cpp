@@ -88,11 +88,7 @@ Value containment(const Call& call) {
   return Value::boolean(includes(outer, wraps ? fmt::format("[{}]", inner) : inner, call.environment()));
 }
 
-Value kind_name(const Call& call) {
-  constexpr std::array<std::string_view, 6> kNames = {"null",    "string", "number",
-                                                      "boolean", "array",  "object"};
-  return Value::bytes(kNames[std::to_underlying(json_kind(trim_spaces(call.text(0))))]);
-}
+Value kind_name(const Call& call) { return Value::bytes(json_kind_name(trim_spaces(call.text(0)))); }
 
 Value array_length(const Call& call) {
   const Json array = trim_spaces(call.text(0));

@@ -22,9 +22,16 @@ std::string with_iso_time(TypeId type, std::string text) {
 
 }  // namespace
 
-Json document_of(const Call& call) {
-  if (call.type_of(0) == kJson && call.text(0).contains("\\u")) (void)normalize_jsonb(call.text(0));
-  return trim_spaces(call.text(0));
+Json document_of(const Call& call, std::size_t argument) {
+  const Json json = call.text(argument);
+  if (call.type_of(argument) == kJson && json.contains("\\u")) (void)normalize_jsonb(json);
+  return trim_spaces(json);
+}
+
+std::string_view json_kind_name(Json json) {
+  constexpr std::array<std::string_view, 6> kNames = {"null",    "string", "number",
+                                                      "boolean", "array",  "object"};
+  return kNames[std::to_underlying(json_kind(json))];
 }
 
 std::string_view json_string_text(Json quoted, std::string& room) {

@@ -12,8 +12,9 @@ namespace tideline::sql {
 
 using Json = std::string_view;
 
-// The first argument. A json value may have white space around it, and escapes that no text can hold.
-[[nodiscard]] Json document_of(const Call& call);
+// A json value may have white space around it, and escapes that no text can hold.
+[[nodiscard]] Json document_of(const Call& call, std::size_t argument = 0);
+[[nodiscard]] std::string_view json_kind_name(Json json);
 [[nodiscard]] bool is_json_string(Json json, std::string_view text);
 // The text of a string. It may point into `quoted` or into `room`.
 [[nodiscard]] std::string_view json_string_text(Json quoted, std::string& room);

@@ -1,4 +1,5 @@
 // json and jsonb as rows.
+#include "sql/expr/composites.h"
 #include "sql/expr/functions/json_parts.h"
 #include "sql/types/array.h"
 #include "sql/types/text.h"
@@ -55,13 +56,17 @@ Value value_of_member(const Call& call) {
   return call.result_type() == kText ? json_as_text(value, call.arena()) : Value::bytes(value);
 }
 
+Value populate(const Call& call, Json object, TypeId type, Value base);
+
 // A string is read as the type's text, and so is anything else but an array for an array.
-Value convert(const Call& call, Json json, Type type) {
+Value convert(const Call& call, Json json, Type type, Value base = {}) {
   if (json_kind(json) == JsonKind::kNull) return {};
   if (type.id == kJson || type.id == kJsonb) {
     const bool is_string = json_kind(json) == JsonKind::kString;  // Its escapes are written anew.
     return type.id == kJsonb || is_string ? call.keep(normalize_jsonb(json)) : Value::bytes(json);
   }
+  if (is_composite(type.id) && json_kind(json) != JsonKind::kString)
+    return populate(call, json, type.id, base);
   if (!is_array(type.id) || json_kind(json) == JsonKind::kString)
     return parse_text(type, json_as_text(json, call.arena()).as_bytes(), call.environment(), call.arena());
   if (json_kind(json) != JsonKind::kArray)
@@ -73,6 +78,39 @@ Value convert(const Call& call, Json json, Type type) {
     array.add(convert(call, items.value(), {info_of(type.id).element, type.modifier}));
   }
   return array.finish(call.arena());
+}
+
+// The fields that the object lacks come from `base`, which may be NULL.
+Value populate(const Call& call, Json object, TypeId type, Value base) {
+  if (type == kRecord) throw unsupported("filling a row without a declared type from JSON");
+  if (!is_composite(type))
+    throw SqlError(sqlstate::kDatatypeMismatch, "first argument of {} must be a row type",
+                   function_name(call.expr));
+  require_kind(call, object, JsonKind::kObject);
+  CompositeBuilder row;
+  for (const CompositeField& field : call.environment().fields_of_type(type)) {
+    call.environment().check_interrupts();
+    FieldValue value{field.name, field.type.id, {}};
+    if (!base.is_null()) value = find_field(base, field.name).value_or(value);
+    if (const std::optional<Json> member = json_member(kJson, object, field.name))
+      value = {field.name, field.type.id,
+               convert(call, *member, field.type, value.type == field.type.id ? value.value : Value())};
+    row.add({field.name, field.type.id,
+             assign_value(value.value, value.type, {field.type, field.domain}, call.context)});
+  }
+  return row.finish(call.arena());
+}
+
+Value populate_record(const Call& call) {
+  return call[1].is_null() ? call[0] : populate(call, document_of(call, 1), call.result_type(), call[0]);
+}
+
+std::unique_ptr<ValueSet> populate_records(const Call& call) {
+  if (call[1].is_null()) return empty_set();
+  ArrayBuilder rows;
+  for (JsonItems items(require_kind(call, document_of(call, 1), JsonKind::kArray)); items.next();)
+    rows.add(populate(call, items.value(), call.result_type(), call[0]));
+  return set_of_copied_elements(call, rows.finish(call.arena()));
 }
 
 template <TypeId Source>
@@ -94,6 +132,16 @@ void add_json_sets(FunctionTable& table) {
                           .result = kAnyType,
                           .body = plain ? listed_column<kJson> : listed_column<kJsonb>,
                           .volatility = Volatility::kStable};
+    table
+        .add(plain ? "json_populate_record" : "jsonb_populate_record", {kAnyElement, type}, kAnyElement,
+             populate_record)
+        .stable()
+        .taking_nulls();
+    table
+        .add(plain ? "json_populate_recordset" : "jsonb_populate_recordset", {kAnyElement, type}, kAnyElement)
+        .stable()
+        .taking_nulls()
+        .open = populate_records;
     const auto add_elements = [&](std::string_view name, TypeId result, auto open) {
       Function& function = table.add(name, {type}, result);
       function.open = open;

@@ -96,6 +96,14 @@ Value from_time(const Call& call) {
                                     : result(call, *field);
 }
 
+Value from_time_of_day(const Call& call) {
+  const std::string word = lowercase(call.text(0));
+  if (word == "epoch") return result(call, call.integer(1), 6);
+  const std::optional<TimeUnit> unit = find_time_unit(word);
+  if (!unit || *unit >= kDay) refuse_unit(call);
+  return clock_part(call, call.integer(1), *unit);
+}
+
 // Here a year has 365.25 days, not 360.
 Value seconds_of(const Call& call, const Interval& interval) {
   constexpr std::int64_t kSecondsPerYear = 1461 * kSecondsPerDay / 4;
@@ -131,6 +139,7 @@ void add_time_fields(FunctionTable& table) {
     table.add(name, {kText, kDate}, type, from_time);
     table.add(name, {kText, kTimestamp}, type, from_time);
     table.add(name, {kText, kTimestampTz}, type, from_time).stable();
+    table.add(name, {kText, kTime}, type, from_time_of_day);
     table.add(name, {kText, kInterval}, type, from_interval);
   }
 }

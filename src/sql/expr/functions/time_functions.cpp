@@ -111,6 +111,7 @@ void add_time_functions(FunctionTable& table) {
     table.add(name, {}, kTimestampTz, transaction_time).stable();
   }
   table.add("LOCALTIMESTAMP", {}, kTimestamp, transaction_time).stable();
+  table.add("LOCALTIME", {}, kTime, transaction_time).stable();
   table.add("CURRENT_DATE", {}, kDate, transaction_time).stable();
   table
       .add("statement_timestamp", {}, kTimestampTz,
@@ -125,6 +126,7 @@ void add_time_functions(FunctionTable& table) {
   table.add("timezone", {kText, kTimestampTz}, kTimestamp, at_time_zone);
   table.add("timezone", {kText, kTimestamp}, kTimestampTz, at_time_zone);
   table.refuse("timezone", {kInterval, kTimestampTz});
+  table.refuse("timezone", {kText, kTime});
   table.add(kClockBound, {kTimestampTz, kBool}, kTimestamp, clock_bound).stable();
 
   table.add("date_trunc", {kText, kTimestamp}, kTimestamp, date_trunc);

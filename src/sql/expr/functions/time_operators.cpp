@@ -1,4 +1,6 @@
 // Arithmetic on dates, timestamps and intervals.
+#include <cmath>
+
 #include "sql/expr/function.h"
 #include "sql/types/interval.h"
 
@@ -23,6 +25,46 @@ Value shift(const Call& call) {
   return Value::integer(add_interval(time, Backward ? by.negated() : by, zone));
 }
 
+// It wraps round at midnight.
+template <std::size_t At, int Sign>
+Value shift_time_of_day(const Call& call) {
+  const Interval by = Interval::of(call[1 - At]);
+  if (by.infinite_sign() != 0)
+    throw SqlError(sqlstate::kDatetimeOverflow, "cannot move a time by an infinite interval");
+  return Value::integer(floor_modulo(call.integer(At) + Sign * (by.micros % kMicrosPerDay), kMicrosPerDay));
+}
+
+template <std::size_t DateAt>
+Value at_time_of_day(const Call& call) {
+  const std::int64_t midnight = convert_datetime(kDate, kTimestamp, call.integer(DateAt), TimeZone());
+  return Value::integer(is_finite_timestamp(midnight)
+                            ? checked_timestamp(Int128{midnight} + call.integer(1 - DateAt))
+                            : midnight);
+}
+
+Value make_time(const Call& call) {
+  const double micros = std::rint(call.real(2) * 1e6);
+  if (call.integer(0) >= 0 && call.integer(1) >= 0 && call.integer(1) < 60 && micros >= 0 &&
+      micros <= kMicrosPerMinute) {
+    const std::int64_t time =
+        (call.integer(0) * 60 + call.integer(1)) * kMicrosPerMinute + static_cast<std::int64_t>(micros);
+    if (time <= kMicrosPerDay) return Value::integer(time);
+  }
+  throw SqlError(sqlstate::kDatetimeOverflow, "time field value out of range: {}:{:02}:{:02}",
+                 call.integer(0), call.integer(1), call.real(2));
+}
+
+void add_times_of_day(FunctionTable& table) {
+  table.add("+", {kTime, kInterval}, kTime, shift_time_of_day<0, 1>);
+  table.add("+", {kInterval, kTime}, kTime, shift_time_of_day<1, 1>);
+  table.add("-", {kTime, kInterval}, kTime, shift_time_of_day<0, -1>);
+  table.add("-", {kTime, kTime}, kInterval,
+            [](const Call& c) { return Interval{c.integer(0) - c.integer(1)}.to_value(c.arena()); });
+  table.add("+", {kDate, kTime}, kTimestamp, at_time_of_day<0>);
+  table.add("+", {kTime, kDate}, kTimestamp, at_time_of_day<1>);
+  table.add("make_time", {kInt4, kInt4, kFloat8}, kTime, make_time).named({{"hour"}, {"min"}, {"sec"}});
+}
+
 void add_shifts(FunctionTable& table, TypeId type, TypeId result) {
   const Volatility volatility = type == kTimestampTz ? Volatility::kStable : Volatility::kImmutable;
   table.add("+", {type, kInterval}, result, shift<0, false>).volatility = volatility;
@@ -42,6 +84,7 @@ void add_time_operators(FunctionTable& table) {
     }
     return Value::integer(c.integer(0) - c.integer(1));
   });
+  add_times_of_day(table);
   add_shifts(table, kDate, kTimestamp);
   for (const TypeId type : {kTimestamp, kTimestampTz}) {
     add_shifts(table, type, type);
