@@ -18,9 +18,24 @@ PublishedRelation::PublishedRelation(sql::TableDescription description, const sq
   FormatContext::operator=(format);
   if (const sql::Index* key = table_.primary_key())
     key_decoder_ = {key->parts, std::vector<bool>(table_.columns.size(), true)};
+  const auto is_wanted = [&](const sql::Publication& publication) {
+    return std::ranges::count(options.publications, publication.name) > 0;
+  };
+  const auto levels_up = [&](const sql::Publication& publication) {
+    const auto found = description_.outlets.find(publication.oid);
+    return found != description_.outlets.end() ? found->second.levels_up : 0;
+  };
+  for (const sql::Publication& publication : description_.publications) {
+    if (!is_wanted(publication)) continue;
+    actions_ |= publication.actions;
+    if (levels_up(publication) > outlet_.levels_up) outlet_ = description_.outlets.at(publication.oid);
+  }
+  // Only the truncation of the parent itself empties what the consumer has.
+  if (outlet_.levels_up > 0) actions_ &= action::kAll - action::kTruncate;
+
   bool is_first = true;
   for (const sql::Publication& publication : description_.publications) {
-    if (std::ranges::count(options.publications, publication.name) == 0) continue;
+    if (!is_wanted(publication) || levels_up(publication) < outlet_.levels_up) continue;
     const sql::Membership& share = *publication.listing_of(table_);
     if (std::exchange(is_first, false)) columns_ = published_columns(table_, share);
     if (columns_ != published_columns(table_, share)) {
@@ -28,7 +43,6 @@ PublishedRelation::PublishedRelation(sql::TableDescription description, const sq
                           "cannot use different column lists for table \"{}.{}\" in different publications",
                           description_.schema, table_.name);
     }
-    actions_ |= publication.actions;
     if (share.filter) {
       filters_.emplace_back(publication.actions, share.filter.folded);
     } else {
@@ -40,9 +54,9 @@ PublishedRelation::PublishedRelation(sql::TableDescription description, const sq
 std::vector<Bytes> PublishedRelation::introduction() const {
   std::vector<Bytes> messages;
   Bytes relation;
-  put_fields(relation, 'R', table_.oid, description_.schema, table_.name,
-             std::to_underlying(table_.replica_identity), static_cast<std::uint16_t>(columns_.size()));
-  const std::vector<std::uint16_t> identity = identity_columns(table_);
+  put_fields(relation, 'R', outlet_.oid, outlet_.schema, outlet_.name,
+             std::to_underlying(outlet_.replica_identity), static_cast<std::uint16_t>(columns_.size()));
+  const std::vector<std::uint16_t>& identity = outlet_.identity_columns;
   for (const std::uint16_t index : columns_) {
     const sql::Column& column = table_.columns[index];
     const sql::Type type = column.domain != 0 ? sql::TypeId{column.domain} : column.type;
@@ -120,7 +134,7 @@ bool PublishedRelation::write_row(const sql::RowNote& note, Bytes& message) {
   if (note.action == action::kInsert || has_old != shows_old) kind = 'I';
   if (!shows_new) kind = 'D';
   message.clear();
-  put_fields(message, kind, table_.oid);
+  put_fields(message, kind, oid());
   if (shows_old)
     write_tuple(table_.replica_identity == sql::ReplicaIdentity::kFull ? 'O' : 'K', old_row_, message);
   if (shows_new) write_tuple('N', new_row_, message);

@@ -20,7 +20,7 @@ class PublishedRelation final : private sql::Environment {
   PublishedRelation& operator=(const PublishedRelation&) = delete;
   ~PublishedRelation() override = default;
 
-  [[nodiscard]] sql::Oid oid() const { return table_.oid; }
+  [[nodiscard]] sql::Oid oid() const { return outlet_.oid; }
   [[nodiscard]] bool publishes(sql::Actions action) const { return (actions_ & action) != 0; }
   // A Type for each column that needs one, and the Relation.
   [[nodiscard]] std::vector<Bytes> introduction() const;
@@ -38,6 +38,8 @@ class PublishedRelation final : private sql::Environment {
 
   const sql::TableDescription description_;
   const sql::Table& table_ = description_.table;
+  sql::TableDescription::Outlet outlet_{
+      0, table_.oid, description_.schema, table_.name, table_.replica_identity, identity_columns(table_)};
   const bool binary_;
   sql::Actions actions_ = 0;
   sql::Actions unfiltered_ = 0;

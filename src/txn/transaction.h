@@ -53,6 +53,9 @@ enum class RowLock : std::uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate };
 // The longest that a request for a strong table lock holds others up, however often it tries.
 inline constexpr Duration kMostPatience = std::chrono::seconds(1);
 
+// For erase()'s `moved_to`. Writers that would follow the row fail with kConflict instead.
+inline constexpr ByteView kAnotherTree = "\xFF\xFF another tree";
+
 struct WaitLimits {
   Duration lock_timeout{};    // For each wait, then kLockTimeout. Zero is no limit.
   Instant deadline = kNever;  // Then kTimeout.

@@ -294,6 +294,9 @@ Result<bool> RowWriter::erase_key(ByteView key, const NewVersion& version) {
 // Brings the row up to its newest version, under whatever key that is.
 Result<Outcome> RowWriter::catch_up(Row& row, Bytes stored, Aftermath after, Holder if_held) {
   while (after.move && !after.changed_by_us) {
+    if (after.move->to == kAnotherTree)
+      return fail(ErrorCode::kConflict,
+                  "tuple to be locked was already moved to another partition due to concurrent update");
     state_.database.waits.leave_queue(state_.waiter);
     row.key = row.key_storage = after.move->to;
     Newest newest = TRY(latch_newest(row.key, 0, Locks::kAwait, if_held));

@@ -29,6 +29,11 @@ CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
 CREATE TRIGGER early BEFORE INSERT OR UPDATE ON stamped FOR EACH ROW EXECUTE FUNCTION stamp();
 CREATE CONSTRAINT TRIGGER late AFTER INSERT ON stamped INITIALLY DEFERRED
     FOR EACH ROW EXECUTE FUNCTION stamp();
+CREATE TABLE split (id int PRIMARY KEY, v text) PARTITION BY RANGE (id);
+CREATE TABLE low PARTITION OF split FOR VALUES FROM (0) TO (10);
+CREATE TABLE side.high PARTITION OF split DEFAULT PARTITION BY LIST (id);
+CREATE TABLE highest PARTITION OF side.high DEFAULT;
+CREATE PUBLICATION by_root FOR TABLE split WHERE (id <> 3), last WITH (publish_via_partition_root);
 CREATE PUBLICATION everything FOR ALL TABLES;
 CREATE PUBLICATION some_rows FOR TABLE parent (n, id) WHERE (id < 10), side.whole WHERE (upper(v) = 'É'),
     last;
@@ -59,6 +64,8 @@ INSERT INTO rich VALUES ('[1.0]', DEFAULT, '{1,NULL}', '1:02', '::1/9', '101'); 
 UPDATE rich SET j = '{}'; DELETE FROM rich; INSERT INTO chords VALUES ('(1,{low})', '{glad}')
 CREATE TABLE side.later (n int); INSERT INTO side.later VALUES (1)
 INSERT INTO stamped VALUES (1, 'a'), (2, 'skip'); UPDATE stamped SET v = repeat('large', 9000)
+INSERT INTO split SELECT generate_series(1, 20); UPDATE split SET id = 30 WHERE id = 1; DELETE FROM low
+TRUNCATE low; TRUNCATE split; ALTER TABLE split DETACH PARTITION low; INSERT INTO low VALUES (1)
 TRUNCATE parent RESTART IDENTITY CASCADE; TRUNCATE side.whole
 INSERT INTO last VALUES ('the end')
 """
@@ -118,7 +125,7 @@ def test_messages_are_those_of_postgres(lone_node, publisher):
     servers = lone_node.conninfo(), publisher
     streams = [
         (names, binary)
-        for names in ("everything", "some_rows,new_rows", "of_side")
+        for names in ("everything", "some_rows,new_rows", "of_side", "by_root")
         for binary in ("off", "on")
     ]
     for conninfo in servers:

@@ -110,7 +110,7 @@ TEST_F(QueryTest, RefusesWhatItLacksByName) {
            {"SELECT * FROM accounts FULL JOIN transfers USING (id)", "FULL JOIN"},
            {"SELECT * INTO other FROM accounts", "SELECT INTO"},
            {"CREATE VIEW v AS SELECT 1 WITH CHECK OPTION", "WITH CHECK OPTION"},
-           {"CREATE TABLE t (a int) PARTITION BY RANGE (a)", "PARTITION BY"},
+           {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "PARTITION BY"},
            {"CREATE TABLE t (a int, UNIQUE (a) DEFERRABLE)", "DEFERRABLE"},
            {"BEGIN ISOLATION LEVEL SERIALIZABLE", "SERIALIZABLE"},
            {"SET work_mem = '1GB'", "work_mem"},

@@ -106,6 +106,7 @@ void add_types_used_by(const StoredExpr& expr, std::set<Oid>& types) {
 std::vector<const StoredExpr*> expressions_of(const Table& table) {
   std::vector<const StoredExpr*> all;
   for (const Column& column : table.columns) all.push_back(&column.default_value);
+  for (const KeyPart& part : table.partition_key.parts) all.push_back(&part.expression);
   for (const Check& check : table.checks) all.push_back(&check.condition);
   for (const Membership& membership : table.memberships) all.push_back(&membership.filter);
   for (const Trigger& trigger : table.triggers) all.push_back(&trigger.condition);

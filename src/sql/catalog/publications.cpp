@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
+#include "sql/catalog/partitions.h"
 
 namespace tideline::sql {
 namespace {
@@ -38,11 +40,23 @@ std::optional<Membership> Publication::share_of(const Table& table) const {
   return listed == nullptr ? std::nullopt : std::optional(*listed);
 }
 
+std::optional<std::pair<const Table*, Membership>> Publication::outlet_of(const Catalog& catalog,
+                                                                          const Table& table) const {
+  for (const Table* above : lineage_of(catalog, table) | std::views::reverse) {
+    const std::optional<Membership> share = share_of(*above);
+    if (!share) continue;
+    if (via_partition_root) return {{above, *share}};
+    if (table.is_partitioned()) break;
+    return {{&table, share_of(table).value_or(Membership{.publication = oid})}};
+  }
+  return std::nullopt;
+}
+
 void Publishing::find_tables(const Catalog& catalog) {
   for (const auto& [oid, table] : catalog.tables) {
     for (const auto& [_, publication] : publications) {
-      if (const auto share = publication.share_of(*table))
-        add_share(tables[oid], *table, *share, publication.actions);
+      if (const auto outlet = publication.outlet_of(catalog, *table))
+        add_share(tables[oid], *table, outlet->second, publication.actions);
     }
   }
 }

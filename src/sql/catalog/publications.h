@@ -27,11 +27,15 @@ struct Publication : Object {
   [[nodiscard]] const Membership* listing_of(const Table& table) const;  // Null when absent.
   // Its columns and filter, if it is covered in either way.
   [[nodiscard]] std::optional<Membership> share_of(const Table& table) const;
+  // The table under whose name this one's changes go out, and that table's share. They may be published
+  // through a parent.
+  [[nodiscard]] std::optional<std::pair<const Table*, Membership>> outlet_of(const Catalog& catalog,
+                                                                             const Table& table) const;
 
   bool all_tables = false;
   Actions actions = action::kAll;
-  bool via_partition_root = false;  // Only for display: no table has partitions.
-  std::map<Oid, Oid> schemas;       // Each with the oid of that membership. Some may have been dropped since.
+  bool via_partition_root = false;
+  std::map<Oid, Oid> schemas;  // Each with the oid of that membership. Some may have been dropped since.
 };
 
 void fields(auto& io, Is<Publication> auto& x) {

@@ -44,7 +44,7 @@ void fields(auto& io, Is<Column> auto& x) {
 void fields(auto& io, Is<Index> auto& x) {
   io(x.oid, x.constraint_oid, x.name, x.tree, x.parts, x.primary, x.unique, x.nulls_not_distinct, x.predicate,
      x.comment);
-  io.optional(x.included, x.state, x.inverted);
+  io.optional(x.included, x.state, x.inverted, x.inherited_from);
 }
 
 void fields(auto& io, Is<ForeignKey> auto& x) {
@@ -62,14 +62,30 @@ void fields(auto& io, Is<Membership> auto& x) {
 void fields(auto& io, Is<Trigger> auto& x) {
   io(x.oid, x.name, x.flags, x.state, x.columns, x.condition, x.function, x.arguments, x.comment,
      x.constraint_oid, x.constraint_name, x.constraint_comment, x.deferrable, x.initially_deferred);
+  io.optional(x.inherited_from);
+}
+
+void fields(auto& io, Is<BoundValue> auto& x) { io(x.kind, x.value); }
+
+void fields(auto& io, Is<PartitionBound> auto& x) {
+  io(x.from, x.to, x.listed, x.narrowed_by);
   io.optional();
 }
 
 void fields(auto& io, Is<Table> auto& x) {
   io(x.oid, x.name, x.owner, x.tree, x.grants, x.comment, x.columns, x.indexes, x.checks);
+  // A foreign key's own record has no place for further fields.
+  std::map<Oid, Oid> inherited_keys;
+  for (const ForeignKey& key : x.foreign_keys) {
+    if (key.inherited_from != 0) inherited_keys[key.oid] = key.inherited_from;
+  }
   io.optional(x.foreign_keys, x.children, x.dropped_columns, usually(x.schema, kPublicSchemaOid),
               x.newest_child_key, x.memberships, usually(x.replica_identity, ReplicaIdentity::kDefault),
-              x.identity_index, x.triggers);
+              x.identity_index, x.triggers, x.unlogged, x.on_commit, x.partitioning, x.partition_key.parts,
+              x.partition_of, x.bound, inherited_keys);
+  if constexpr (std::same_as<decltype(x), Table&>) {
+    for (ForeignKey& key : x.foreign_keys) key.inherited_from = inherited_keys[key.oid];
+  }
 }
 
 void fields(auto& io, Is<Sequence> auto& x) {
@@ -85,6 +101,7 @@ void fields(auto& io, Is<StoredRole> auto& x) {
 }
 
 Bytes encode_record(const Table& table) { return encode_fields(table, RecordVersion::kPlain); }
+Bytes encode_record(const Index& index) { return encode_fields(index, RecordVersion::kExtended); }
 Bytes encode_record(const Sequence& sequence) { return encode_fields(sequence, RecordVersion::kPlain); }
 Bytes encode_record(const StoredRole& role) { return encode_fields(role, RecordVersion::kPlain); }
 Bytes encode_record(const std::string& text) { return encode_fields(text, RecordVersion::kPlain); }

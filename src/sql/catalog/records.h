@@ -34,10 +34,11 @@ void fields(auto& io, Is<StoredExpr> auto& x) { io(x.text); }
 
 void fields(auto& io, Is<Check> auto& x) {
   io(x.oid, x.name, x.condition, x.comment);
-  io.optional(x.not_valid);
+  io.optional(x.not_valid, x.inherited_from);
 }
 
 [[nodiscard]] Bytes encode_record(const Table& table);
+[[nodiscard]] Bytes encode_record(const Index& index);  // Only to compare.
 [[nodiscard]] Bytes encode_record(const Sequence& sequence);
 [[nodiscard]] Bytes encode_record(const StoredRole& role);
 [[nodiscard]] Bytes encode_record(const std::string& text);

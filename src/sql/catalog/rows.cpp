@@ -35,7 +35,7 @@ KeyDecoder::KeyDecoder(std::span<const KeyPart> parts, const std::vector<bool>& 
   while (!steps_.empty() && !steps_.back().second) steps_.pop_back();
 }
 
-RowDecoder::RowDecoder(const Table& table, const std::vector<bool>& wanted) : table_(table) {
+RowDecoder::RowDecoder(const Table& table, const std::vector<bool>& wanted) : table_(&table) {
   if (const Index* key = table.primary_key()) key_ = KeyDecoder(key->parts, wanted);
   for (std::size_t i = 0; i < wanted.size(); ++i) {
     const auto column = static_cast<std::uint16_t>(i);

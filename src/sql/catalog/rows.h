@@ -36,14 +36,21 @@ class RowDecoder {
   explicit RowDecoder(const Table& table)
       : RowDecoder(table, std::vector<bool>(table.columns.size(), true)) {}
 
+  // For the rows of another table of the same tree of partitions.
+  void turn_to(const Table& partition, const std::vector<bool>& wanted) {
+    if (&partition != table_ && partition.index_shape != table_->index_shape) *this = {partition, wanted};
+    table_ = &partition;
+  }
+
+  [[nodiscard]] const Table& table() const { return *table_; }
   [[nodiscard]] txn::Fetch fetch() const { return stored_.empty() ? txn::Fetch::kKeys : txn::Fetch::kValues; }
   void decode(const txn::Row& stored, Value* row, Arena& arena) const {
     key_.decode(stored.key, row, arena);
-    if (!stored_.empty()) table_.codec.decode(stored.value, stored_, {row, table_.columns.size()});
+    if (!stored_.empty()) table_->codec.decode(stored.value, stored_, {row, table_->columns.size()});
   }
 
  private:
-  const Table& table_;
+  const Table* table_;
   KeyDecoder key_;
   std::vector<std::uint16_t> stored_;
 };

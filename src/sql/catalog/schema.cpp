@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/error.h"
 #include "sql/types/text.h"
 
@@ -75,6 +76,10 @@ void Table::lay_out() {
     codec.add_column(columns[i].type.id, columns[i].missing.get(), !in_key(column));
   }
   pass_dropped(kMaxColumns);
+
+  index_shape.clear();
+  if (partition_of == 0 && !is_partitioned()) return;
+  for (const Index& index : indexes) index_shape.append(shape_of(index)).append(bytes_of(index.state));
 }
 
 const RelationName* Catalog::find_name(Oid schema, std::string_view name) const {

@@ -87,6 +87,7 @@ struct Index {
   std::string comment;
   std::vector<std::uint16_t> included;  // The columns of INCLUDE.
   IndexState state = IndexState::kValid;
+  Oid inherited_from = 0;       // In a partition, its parent's index.
   bool reads_settings = false;  // Derived: see expr/settings_read.h.
   bool inverted = false;        // USING gin. A row has many entries: see inverted_entries.h.
 
@@ -103,6 +104,7 @@ struct Check {
   StoredExpr condition;
   std::string comment;
   bool not_valid = false;  // Older rows may break it.
+  Oid inherited_from = 0;
 };
 
 // By the letters of pg_constraint.
@@ -130,6 +132,7 @@ struct ForeignKey {
   bool initially_deferred = false;
   bool not_valid = false;
   std::string comment;
+  Oid inherited_from = 0;
 };
 
 // A publication lists the table: see publications.h.
@@ -178,6 +181,8 @@ struct Trigger {
   std::string constraint_comment;
   bool deferrable = false;
   bool initially_deferred = false;
+  Oid inherited_from = 0;
+
   bool reads_whole_rows = false;  // Derived: whether its condition does.
 };
 
@@ -209,6 +214,26 @@ struct Object {
   std::string comment;
 };
 
+// By the letters of pg_partitioned_table.
+enum class Partitioning : char { kNone = '\0', kRange = 'r', kList = 'l' };
+
+struct BoundValue {
+  enum class Kind : std::uint8_t { kValue, kMinValue, kMaxValue } kind = Kind::kValue;
+  OwnedValue value;
+};
+
+// The keys that a partition holds: a range, a list, or else all that no other has.
+struct PartitionBound {
+  [[nodiscard]] bool is_default() const { return from.empty() && listed.empty(); }
+
+  std::vector<BoundValue> from;
+  std::vector<BoundValue> to;
+  std::vector<BoundValue> listed;
+  Oid narrowed_by = 0;  // So that each new sibling changes a default partition's record.
+};
+
+enum class OnCommit : std::uint8_t { kPreserveRows, kDeleteRows, kDrop };
+
 // Rows are clustered by the primary key; without one, by a hidden number.
 struct Table : Object {
   std::vector<Column> columns;
@@ -220,13 +245,24 @@ struct Table : Object {
   std::vector<Trigger> triggers;  // By name, which is the order in which they fire.
   std::vector<Membership> memberships;
   ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
-  Oid identity_index = 0;                      // For kIndex. It may have been dropped since.
-  std::vector<DroppedColumn> dropped_columns;  // By number. They are not among `columns`.
-  RowCodec codec;                              // Derived: see lay_out().
+  Oid identity_index = 0;                        // For kIndex. It may have been dropped since.
+  std::vector<DroppedColumn> dropped_columns;    // By number. They are not among `columns`.
+  bool unlogged = false;                         // It is logged all the same, but never published.
+  OnCommit on_commit = OnCommit::kPreserveRows;  // Of a temporary table.
+
+  // See partitions.h.
+  Partitioning partitioning = Partitioning::kNone;
+  Index partition_key;  // Only its parts.
+  Oid partition_of = 0;
+  PartitionBound bound;
+  Bytes index_shape;  // Derived: equal in partitions whose indexes are alike, one by one.
+
+  RowCodec codec;  // Derived: see lay_out().
   std::string
       unbound_reason;  // Derived: why one of its expressions could not be loaded. Nobody may write it.
   bool calls_routines = false;  // Derived: whether one of its expressions does.
 
+  [[nodiscard]] bool is_partitioned() const { return partitioning != Partitioning::kNone; }
   [[nodiscard]] const Index* primary_key() const {
     return !indexes.empty() && indexes[0].primary ? indexes.data() : nullptr;
   }
@@ -276,6 +312,7 @@ struct RelationName {
 };
 
 struct Listing;
+struct PartitionMap;
 struct Routine;
 struct Publishing;
 struct Schema;
@@ -299,7 +336,8 @@ struct Catalog {
   std::map<std::pair<Oid, std::string>, Oid> schema_and_type_names;  // A schema's is under kNoSchema.
   std::map<Oid, std::shared_ptr<const Routine>> routines;
   std::multimap<std::pair<Oid, std::string>, const Routine*> routine_names;  // By schema and name.
-  std::shared_ptr<Publishing> publishing;  // Null while there is no publication.
+  std::shared_ptr<Publishing> publishing;                       // Null while there is no publication.
+  std::map<Oid, std::shared_ptr<PartitionMap>> partition_maps;  // Of each partitioned table.
   mutable Mutex listing_mutex;
   mutable std::shared_ptr<const Listing> listing;  // See system/objects.h.
 

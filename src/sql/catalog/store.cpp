@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/publications.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/stored_expressions.h"
@@ -169,6 +170,7 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
       if (!column.default_value) column.default_value.folded = inherited_default(*catalog, column);
     }
   }
+  map_partitions(*catalog);
   if (catalog->publishing) catalog->publishing->find_tables(*catalog);
   return catalog;
 }

@@ -98,6 +98,7 @@ void bind_expressions(Table& table, const Catalog& catalog, IfUnbound if_unbound
     }
   };
   for (Column& column : table.columns) bind(column.default_value, column.type);
+  for (KeyPart& part : table.partition_key.parts) bind(part.expression, part.type);
   for (Check& check : table.checks) bind(check.condition, TypeId::kBool);
   for (Membership& membership : table.memberships) bind(membership.filter, TypeId::kBool);
   for (Trigger& trigger : table.triggers) {

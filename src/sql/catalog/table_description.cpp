@@ -1,12 +1,17 @@
 #include "sql/catalog/table_description.h"
 
 #include "base/crypto.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/store.h"
 #include "sql/catalog/stored_expressions.h"
 
 namespace tideline::sql {
 
 void fields(auto& io, Is<TableDescription::ColumnType> auto& x) { io(x.schema, x.name, x.labels); }
+
+void fields(auto& io, Is<TableDescription::Outlet> auto& x) {
+  io(x.levels_up, x.oid, x.schema, x.name, x.replica_identity, x.identity_columns);
+}
 
 namespace {
 
@@ -20,7 +25,7 @@ struct StoredDescription : TableDescription {
 
 void fields(auto& io, Is<StoredDescription> auto& x) {
   io(x.table_record, x.schema, x.publications, x.types, x.casing);
-  io.optional();
+  io.optional(x.outlets);
 }
 
 std::uint64_t number_of(ByteView record) { return load<std::uint64_t>(sha256(record).data()) | 1; }
@@ -77,9 +82,19 @@ Bytes describe(const Catalog& catalog, const Table& table) {
   StoredDescription stored;
   Table layout = layout_of(table);
   for (const auto& [oid, publication] : publications_of(catalog)) {
-    const std::optional<Membership> share = publication.share_of(table);
-    if (!share) continue;
-    layout.memberships.push_back(*share);
+    const auto outlet = publication.outlet_of(catalog, table);
+    if (!outlet) continue;
+    const auto& [named, share] = *outlet;
+    layout.memberships.push_back(share);
+    if (named->oid != table.oid) {
+      const std::size_t levels = lineage_of(catalog, table).size() - lineage_of(catalog, *named).size();
+      stored.outlets[oid] = {static_cast<std::uint32_t>(levels),
+                             named->oid,
+                             std::string(schema_name(catalog, named->schema)),
+                             named->name,
+                             named->replica_identity,
+                             identity_columns(*named)};
+    }
     Publication& brief = stored.publications.emplace_back();
     std::tie(brief.oid, brief.name, brief.actions) = std::tie(oid, publication.name, publication.actions);
   }

@@ -15,10 +15,21 @@ struct TableDescription {
     std::map<std::int64_t, std::string> labels;  // By rank.
   };
 
+  // A parent under whose name a publication gives a partition's changes.
+  struct Outlet {
+    std::uint32_t levels_up = 0;
+    Oid oid = 0;
+    std::string schema;
+    std::string name;
+    ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
+    std::vector<std::uint16_t> identity_columns;
+  };
+
   Table table;  // Only what decoding needs, with a membership for each publication that covers it.
   std::string schema;
   std::vector<Publication> publications;  // Only oids, names and actions.
   std::map<Oid, ColumnType> types;
+  std::map<Oid, Outlet> outlets;  // By publication.
 };
 
 // Gives the number by which notes refer to it. `published` must be of this catalog.

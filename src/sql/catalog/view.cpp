@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/routine.h"
 #include "sql/types/array.h"
 
@@ -89,8 +90,8 @@ bool is_whole(const Catalog& catalog) {
   const auto has_holders = [&](const auto& entry) {
     return exists(entry.second->schema) && exists(entry.second->owning_table);
   };
-  return std::ranges::all_of(catalog.types, has_needs) && std::ranges::all_of(catalog.routines, has_needs) &&
-         std::ranges::all_of(catalog.tables, has_needs) &&
+  return partitions_are_whole(catalog) && std::ranges::all_of(catalog.types, has_needs) &&
+         std::ranges::all_of(catalog.routines, has_needs) && std::ranges::all_of(catalog.tables, has_needs) &&
          std::ranges::all_of(catalog.tables, has_relatives) &&
          std::ranges::all_of(catalog.views, has_needs) && std::ranges::all_of(catalog.views, has_relations) &&
          std::ranges::all_of(catalog.sequences, has_holders);

@@ -60,6 +60,15 @@ bool reads(const StoredExpr& expr, const Table& table, std::uint16_t column) {
   return read[column];
 }
 
+void require_outside_partition_key(const Table& table, std::uint16_t column, std::string_view verb) {
+  std::vector<bool> in_key(table.columns.size());
+  mark_indexed_columns(table.partition_key, in_key);
+  if (!in_key[column]) return;
+  throw SqlError(sqlstate::kInvalidTableDefinition,
+                 R"(cannot {} column "{}" because it is part of the partition key of relation "{}")", verb,
+                 table.columns[column].name, table.name);
+}
+
 void give_collation(Column& column, const PgQuery__ColumnDef& definition, Casing casing) {
   const PgQuery__CollateClause* clause = definition.coll_clause;
   if (clause == nullptr) return;
@@ -118,6 +127,16 @@ void TableEditor::add_column(const PgQuery__ColumnDef& definition) {
   give_collation(column, definition, change_.catalog().casing);
   apply_column_options(static_cast<std::uint16_t>(table_.columns.size() - 1), definition, serial.has_value());
   if (!is_new()) fill_existing_rows(column);
+}
+
+void TableEditor::override_column(const PgQuery__ColumnDef& definition) {
+  refuse_other_fields(definition.base, {"colname", "is_local", "constraints"});
+  for (const Node* node : NODES(definition, constraints)) {
+    const auto type = node->constraint->contype;
+    if (type == PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY || type == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED)
+      throw unsupported("GENERATED on a column of a partition", node->constraint->location);
+  }
+  apply_column_options(require_column(table_, definition.colname), definition, false);
 }
 
 void TableEditor::apply_column_options(std::uint16_t column, const PgQuery__ColumnDef& definition,
@@ -285,6 +304,7 @@ void TableEditor::renumber_after(std::uint16_t dropped) {
     for (KeyPart& part : index.parts) renumber(part.column);
     std::ranges::for_each(index.included, renumber);
   }
+  for (KeyPart& part : table_.partition_key.parts) renumber(part.column);
   for (Membership& membership : table_.memberships) std::ranges::for_each(membership.columns, renumber);
   for (Trigger& trigger : table_.triggers) std::ranges::for_each(trigger.columns, renumber);
   for (ForeignKey& key : table_.foreign_keys) {
@@ -307,6 +327,7 @@ void TableEditor::drop_column(std::uint16_t column, bool cascade) {
     drop_column(*generated, true);
     if (*generated < column) --column;
   }
+  require_outside_partition_key(table_, column, "drop");
   const DroppedColumn dropped{table_.number_of(column), table_.columns[column].type.id,
                               !table_.in_key(column)};
   release_views_of_column(change_, table_, column, cascade);
@@ -344,6 +365,7 @@ void TableEditor::change_type(std::uint16_t index, const PgQuery__ColumnDef& def
   refuse_other_fields(definition.base, {"type_name", "raw_default", "coll_clause"});
   Column& column = table_.columns[index];
   if (!retyped_.insert(column.name).second) throw unsupported("altering the type of a column twice");
+  require_outside_partition_key(table_, index, "alter");
   require_no_views_of_column(change_, table_, index);
   for (const Membership& membership : table_.memberships) {
     if (names_column(membership, table_, index))
@@ -369,7 +391,7 @@ void TableEditor::change_type(std::uint16_t index, const PgQuery__ColumnDef& def
   if (column.not_null && !keeps_values) unverified_.not_null.insert(column.name);
   if (!keeps_values && !unverified_.of_domains.contains(column.name))
     add_domain_constraints(change_.catalog(), column.domain, column.name, unverified_);
-  if (column.identity != Identity::kNone) {
+  if (column.identity != Identity::kNone && table_.partition_of == 0) {
     require_identity_type(column);
     Sequence sequence = identity_sequence(index);
     retype_sequence(change_, sequence, column.type.id);

@@ -1,5 +1,6 @@
 #include "sql/ddl/ddl.h"
 
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/triggers.h"
@@ -48,7 +49,11 @@ void lock_named(SchemaChange& change, const PgQuery__RangeVar& name, int mode) {
                     privilege::kUpdate | privilege::kDelete | privilege::kTruncate |
                         (mode == kAccessShare ? privilege::kSelect : 0) |
                         (mode <= kRowExclusive ? privilege::kInsert : 0));
-    if (std::exchange(locked, table.oid) == table.oid) return;
+    if (std::exchange(locked, table.oid) != table.oid) continue;
+    if (!table.is_partitioned() || name.inh == 0) return;
+    for (const Table* each : tree_of(change.catalog(), *change.catalog().tables.at(locked)))
+      change.lock_in_mode(each->oid, mode);
+    return;
   }
 }
 
@@ -116,12 +121,17 @@ std::string run_ddl(Runtime& runtime, const Node& node) {
 std::string_view concurrent_command(const Node& node) {
   if (NODE_IS(node, INDEX_STMT) && node.index_stmt->concurrent != 0) return "CREATE INDEX CONCURRENTLY";
   if (NODE_IS(node, DROP_STMT) && node.drop_stmt->concurrent != 0) return "DROP INDEX CONCURRENTLY";
+  if (NODE_IS(node, ALTER_TABLE_STMT)) {
+    const Node* first = node.alter_table_stmt->cmds[0]->alter_table_cmd->def;
+    if (first != nullptr && NODE_IS(*first, PARTITION_CMD) && first->partition_cmd->concurrent != 0)
+      return "ALTER TABLE ... DETACH CONCURRENTLY";
+  }
   if (NODE_IS(node, REINDEX_STMT) && is_concurrent(*node.reindex_stmt)) return "REINDEX CONCURRENTLY";
   return {};
 }
 
 std::string run_concurrent_ddl(Runtime& runtime, const Node& node, const TransactionControl& control) {
-  if (NODE_IS(node, DROP_STMT)) return run_ddl(runtime, node);
+  if (NODE_IS(node, DROP_STMT) || NODE_IS(node, ALTER_TABLE_STMT)) return run_ddl(runtime, node);
   const bool creates = NODE_IS(node, INDEX_STMT);
   const std::string_view tag = creates ? "CREATE INDEX" : "REINDEX";
   runtime.require_writable(tag);

@@ -1,6 +1,7 @@
 // DROP. A dropped tree stays readable for older snapshots, whose catalog still names it.
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/view.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/table_editor.h"
@@ -22,7 +23,7 @@ void release_dependents(SchemaChange& change, Oid relation, const std::string& n
   change.acquire(relation, txn::LockMode::kExclusive);
   release_views(change, relation, name, cascade);
   for (const auto& [oid, seen] : change.catalog().tables) {
-    if (oid == except || !uses_relation(*seen, relation)) continue;
+    if (!uses_relation(*seen, relation) || is_at_or_under(change.catalog(), *seen, except)) continue;
     if (!cascade)
       throw has_dependents(name).with_detail(
           fmt::format("A default, a check or a trigger of table {} uses it.", seen->name));
@@ -39,6 +40,20 @@ void remove_sequence(SchemaChange& change, const Sequence& sequence) {
   change.drop_tree(sequence.tree, sequence.name);
   change.release(sequence.schema, sequence.name);
   change.erase(sequence);
+}
+
+std::optional<RelationName> lock_table_to_drop(SchemaChange& change, const QualifiedName& name) {
+  const auto lock_parent = [&](const RelationName* relation) {
+    const Table* table = relation != nullptr ? change.catalog().find_table(relation->oid) : nullptr;
+    if (table == nullptr || table->partition_of == 0) return;
+    change.require_owner(*table, "table");
+    change.lock_gently();
+    change.lock_alone(table->partition_of, txn::LockMode::kRead);
+  };
+  lock_parent(change.runtime.resolve(change.catalog(), name.schema, name.name));
+  const auto found = change.lock(name, txn::LockMode::kExclusive);
+  if (found) lock_parent(&*found);  // It may have been attached meanwhile.
+  return found;
 }
 
 // The catalog is loaded anew after each change, so it is asked about all objects before any is removed.
@@ -110,6 +125,10 @@ class Dropper {
 
   void drop_index(const Table& table, const std::string& name) {
     const Index& index = *std::ranges::find(table.indexes, name, &Index::name);
+    if (index.inherited_from != 0) {
+      throw SqlError(sqlstate::kDependentObjectsExist,
+                     "cannot drop index {} because the index of its parent table requires it", name);
+    }
     if (index.constraint_oid != 0) {
       throw SqlError(sqlstate::kDependentObjectsExist,
                      "cannot drop index {0} because constraint {0} on table {1} requires it", name,
@@ -192,11 +211,15 @@ void drop_relations(SchemaChange& change, const PgQuery__DropStmt& statement) {
   std::vector<std::pair<RelationName, std::string>> doomed;
   for (const Node* object : NODES(statement, objects)) {
     const QualifiedName name(strings_of(NODES(*object->list, items)));
-    const auto found = change.lock(name, mode);
+    const auto found =
+        kind == RelationKind::kTable ? lock_table_to_drop(change, name) : change.lock(name, mode);
     if (found && found->kind != kind) throw wrong_kind(name.name, lowercase(type));
     const std::string absent = fmt::format("{} \"{}\" does not exist", lowercase(type), name.name);
     if (found) {
       doomed.emplace_back(*found, name.name);
+      if (kind != RelationKind::kTable) continue;
+      for (const Table* each : tree_of(change.catalog(), *change.catalog().tables.at(found->oid)))
+        doomed.emplace_back(RelationName{kind, each->oid, each->oid}, each->name);
     } else if (statement.missing_ok != 0) {
       change.runtime.notice(kSuccess, absent + ", skipping");
     } else {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/exec/reference.h"
@@ -343,7 +344,8 @@ void TableEditor::renew_retyped_keys() {
     std::optional<Table> other = child == table_.oid ? std::nullopt : std::optional(stop_writes(child));
     std::vector<ForeignKey>& keys = other ? other->foreign_keys : table_.foreign_keys;
     const auto key = std::ranges::find(keys, oid, &ForeignKey::oid);
-    if (key == keys.end()) continue;
+    // The keys of partitions name one another by oid.
+    if (key == keys.end() || key->inherited_from != 0 || (other ? *other : table_).is_partitioned()) continue;
     (void)stop_writes(key->parent);
     std::rotate(key, key + 1, keys.end());
     keys.back().oid = change_.new_oid();
@@ -390,10 +392,15 @@ void TableEditor::verify_foreign_keys() {
 void drop_foreign_keys_of(SchemaChange& change, Oid oid, const std::set<Oid>& going, bool cascade) {
   const Table& table = *change.catalog().tables.at(oid);
   change.runtime.require_unused(table, "DROP TABLE");
-  std::vector<Oid> staying = table.children;
-  std::erase_if(staying, [&](Oid child) { return going.contains(child); });
-  const auto doomed = [oid](const ForeignKey& key) { return key.parent == oid; };
-  drop_keys_of(change, std::move(staying), oid, doomed, "table " + table.name, cascade);
+  for (const Table* referenced : lineage_of(change.catalog(), table)) {
+    std::vector<Oid> staying = referenced->children;
+    std::erase_if(staying, [&](Oid child) { return going.contains(child); });
+    const auto doomed = [referenced](const ForeignKey& key) { return key.parent == referenced->oid; };
+    for (const Oid child :
+         drop_keys_of(change, std::move(staying), referenced->oid, doomed, "table " + table.name, cascade)) {
+      if (!going.contains(referenced->oid)) tell_parent(change, referenced->oid, child, 0);
+    }
+  }
   for (const ForeignKey& key : table.foreign_keys) {
     if (!going.contains(key.parent)) tell_parent(change, key.parent, oid, 0);
   }
@@ -404,6 +411,11 @@ void set_constraints(Runtime& runtime, const PgQuery__ConstraintsSetStmt& statem
   if (statement.n_constraints == 0) return runtime.events.set_deferred(std::nullopt, deferred);
   const CatalogPtr catalog = runtime.latest_catalog();
   std::vector<Oid> named;
+  const auto add_with_heirs = [&](const Table& table, auto kind, Oid source) {
+    for (const Table* each : tree_of(*catalog, table)) {
+      if (const auto* heir = find_heir(*catalog, *each, kind, source)) named.push_back(heir->oid);
+    }
+  };
   for (const Node* node : NODES(statement, constraints)) {
     const std::string name = node->range_var->relname;
     bool exists = false;
@@ -415,9 +427,9 @@ void set_constraints(Runtime& runtime, const PgQuery__ConstraintsSetStmt& statem
       const auto key = std::ranges::find(table->foreign_keys, name, &ForeignKey::name);
       const auto trigger = std::ranges::find(table->triggers, name, &Trigger::constraint_name);
       if (key != table->foreign_keys.end() && key->deferrable) {
-        named.push_back(key->oid);
+        add_with_heirs(*table, &Table::foreign_keys, key->oid);
       } else if (trigger != table->triggers.end() && trigger->deferrable) {
-        named.push_back(trigger->oid);
+        add_with_heirs(*table, &Table::triggers, trigger->oid);
       } else if (deferred) {
         throw SqlError(sqlstate::kWrongObjectType, "constraint \"{}\" is not deferrable", name);
       }

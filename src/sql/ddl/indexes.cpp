@@ -262,11 +262,12 @@ Index& TableEditor::add_index(const PgQuery__IndexStmt& statement) {
 
 void TableEditor::rebuild_index(Index& index) {
   if (index.tree != TreeId{}) change_.drop_tree(std::exchange(index.tree, {}));
-  index.state = IndexState::kValid;
+  if (!table_.is_partitioned()) index.state = IndexState::kValid;  // That depends on its partitions.
 }
 
 void TableEditor::drop_index(const std::string& name, bool cascade) {
   const auto index = std::ranges::find(table_.indexes, name, &Index::name);
+  cascades_ = cascades_ || cascade;
   drop_keys_to(*index, cascade);
   if (index->primary) {
     release_views(change_, index->constraint_oid, "constraint " + name, cascade);

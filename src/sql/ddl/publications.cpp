@@ -169,7 +169,7 @@ void add_schema(SchemaChange& change, Publication& publication, Oid schema) {
 void await_writers(SchemaChange& change, const std::vector<Oid>& tables, bool of_any_table) {
   if (of_any_table || (tables.size() > 1 && change.user().superuser))
     return change.acquire(kAllWritersLock, txn::LockMode::kExclusive);
-  for (const Oid table : tables) change.acquire(table, txn::LockMode::kBlockWrites);
+  for (const Oid table : tables) change.acquire_in_tree(table, txn::LockMode::kBlockWrites);
 }
 
 void await_writers(SchemaChange& change, const Publication& publication) {
@@ -178,6 +178,19 @@ void await_writers(SchemaChange& change, const Publication& publication) {
     if (publication.listing_of(*table) != nullptr) listed.push_back(oid);
   }
   await_writers(change, listed, publication.all_tables || !publication.schemas.empty());
+}
+
+void require_whole_partitioned_tables(const Catalog& catalog, const Publication& publication) {
+  for (const auto& [oid, table] : catalog.tables) {
+    const Membership* listed = publication.listing_of(*table);
+    if (publication.via_partition_root || !table->is_partitioned() || listed == nullptr ||
+        (listed->columns.empty() && !listed->filter))
+      continue;
+    throw SqlError(
+        sqlstate::kInvalidParameterValue,
+        "a WHERE clause or a column list for partitioned table \"{}\" needs publish_via_partition_root",
+        table->name);
+  }
 }
 
 void add_objects(SchemaChange& change, Publication& publication, const Objects& objects) {
@@ -254,6 +267,7 @@ void create(SchemaChange& change, const Node& node) {
   apply_options(publication, NODES(statement, options));
   if (publication.all_tables) await_writers(change, publication);
   add_objects(change, publication, Objects(change, NODES(statement, pubobjects)));
+  require_whole_partitioned_tables(change.catalog(), publication);
   change.save(publication);
 }
 
@@ -268,7 +282,9 @@ void alter(SchemaChange& change, const Node& node) {
                    publication.name);
   }
   const bool drops = statement.action == PG_QUERY__ALTER_PUBLICATION_ACTION__AP_DropObjects;
-  if ((publication.actions & ~before.actions) != 0) await_writers(change, publication);
+  if ((publication.actions & ~before.actions) != 0 ||
+      publication.via_partition_root != before.via_partition_root)
+    await_writers(change, publication);
   const Objects objects(change, NODES(statement, pubobjects));
   if (statement.action == PG_QUERY__ALTER_PUBLICATION_ACTION__AP_SetObjects)
     drop_all_objects(change, publication);
@@ -277,6 +293,7 @@ void alter(SchemaChange& change, const Node& node) {
   } else {
     add_objects(change, publication, objects);
   }
+  require_whole_partitioned_tables(change.catalog(), publication);
   change.save(publication);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/inverted_entries.h"
+#include "sql/catalog/partitions.h"
 #include "sql/exec/table_writer.h"
 #include "sql/spill/sorter.h"
 
@@ -139,6 +140,22 @@ void verify_rows(Runtime& runtime, const Table& table, const NewConstraints& con
   for_each_row(runtime, must(runtime.transaction.latest_snapshot()), table,
                RowDecoder(table, verifier.columns()),
                [&](EvalContext& context, ByteView) { verifier.verify(context); });
+}
+
+void verify_bounds(Runtime& runtime, const Catalog& catalog, const Table& partition) {
+  std::vector<bool> wanted(partition.columns.size());
+  for (const Table* table : lineage_of(catalog, partition))
+    mark_indexed_columns(table->partition_key, wanted);
+  Bytes key;
+  for_each_row(runtime, must(runtime.transaction.latest_snapshot()), partition, RowDecoder(partition, wanted),
+               [&](EvalContext& context, ByteView) {
+                 if (is_within_bounds(catalog, partition, context, key)) return;
+                 SqlError error(sqlstate::kCheckViolation,
+                                "partition constraint of relation \"{}\" would be violated by some row",
+                                partition.name);
+                 error.table = partition.name;
+                 throw std::move(error);
+               });
 }
 
 void rewrite_rows(Runtime& runtime, const Table& before, const Table& after, std::span<const ExprPtr> sources,

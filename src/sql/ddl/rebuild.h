@@ -16,6 +16,7 @@ struct NewConstraints {
 };
 
 void verify_rows(Runtime& runtime, const Table& table, const NewConstraints& constraints);
+void verify_bounds(Runtime& runtime, const Catalog& catalog, const Table& partition);
 
 // Copies the rows of `before` into the empty tree of `after`. `sources` gives each of its columns.
 void rewrite_rows(Runtime& runtime, const Table& before, const Table& after, std::span<const ExprPtr> sources,

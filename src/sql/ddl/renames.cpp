@@ -1,6 +1,7 @@
 // ALTER ... RENAME. Objects refer to each other by number, so only the texts of expressions must follow.
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/table_editor.h"
 
 namespace tideline::sql {
@@ -33,6 +34,7 @@ void rename_column(Table& table, const std::string& from, const std::string& to)
   for (Column& each : table.columns) {
     if (each.generated) write_again(each.default_value);
   }
+  for (KeyPart& part : table.partition_key.parts) write_again(part.expression);
   for (Check& check : table.checks) write_again(check.condition);
   for (Trigger& trigger : table.triggers) write_again(trigger.condition, RowNames::kOldAndNew);
   for (Membership& membership : table.memberships) write_again(membership.filter);
@@ -60,6 +62,27 @@ void rename_constraint(SchemaChange& change, Table& table, const std::string& fr
   std::ranges::sort(table.checks, {}, &Check::name);
 }
 
+// Columns and checks are known by their names throughout a tree of partitions.
+void rename_member(SchemaChange& change, const Table& top, const PgQuery__RenameStmt& statement) {
+  const bool of_column = statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN;
+  const auto check = std::ranges::find(top.checks, statement.subname, &Check::name);
+  std::vector<const Table*> tables{&top};
+  if (of_column || check != top.checks.end()) {
+    tables = tree_of(change.catalog(), top);
+    const bool is_inherited = (of_column ? top.partition_of : check->inherited_from) != 0;
+    if (is_inherited || (statement.relation->inh == 0 && tables.size() > 1))
+      throw SqlError(sqlstate::kInvalidTableDefinition,
+                     "\"{}\" must be renamed in the partitioned table and all its partitions",
+                     statement.subname);
+  }
+  for (const Table* each : tables) {
+    Table table = *each;
+    of_column ? rename_column(table, statement.subname, statement.newname)
+              : rename_constraint(change, table, statement.subname, statement.newname);
+    change.save(table);
+  }
+}
+
 }  // namespace
 
 void rename_object(SchemaChange& change, const PgQuery__RenameStmt& statement) {
@@ -83,12 +106,9 @@ void rename_object(SchemaChange& change, const PgQuery__RenameStmt& statement) {
   Table table = of_index ? *change.catalog().find_table(found->table)
                          : change.lock_table(name, txn::LockMode::kExclusive);
   change.require_owner(table, "table");
+  if (of_member) return rename_member(change, table, statement);
   if (of_index) {
     rename_index(change, table, name.name, statement.newname);
-  } else if (type == "COLUMN") {
-    rename_column(table, statement.subname, statement.newname);
-  } else if (of_member) {
-    rename_constraint(change, table, statement.subname, statement.newname);
   } else {
     (void)change.may_create_in(table.schema, statement.newname, false);
     change.rename(table.schema, table.name, statement.newname);

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <array>
 
+#include <ranges>
 #include "runtime/task.h"
 #include "sql/catalog/given_numbers.h"
 #include "sql/catalog/lock_numbers.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/view.h"
 #include "sql/ddl/release_gate.h"
 #include "sql/plan/planner.h"
@@ -283,14 +285,46 @@ void SchemaChange::lock_in_mode(Oid table, int mode) {
                                          {kExclusive}}};                // ACCESS EXCLUSIVE
   const Locks& locks = kModes.at(mode - 1);
   if (locks.long_work) acquire(kLongWorkLock | table, *locks.long_work);
+  acquire_above(table, locks.table);
   acquire(table, locks.table);
+}
+
+void SchemaChange::acquire_above(Oid table, txn::LockMode mode) {
+  const Table* found = txn::is_strong(mode) ? catalog().find_table(table) : nullptr;
+  if (found == nullptr || found->partition_of == 0) return;
+  acquire_above(found->partition_of, mode);
+  acquire(found->partition_of, mode);
+}
+
+void SchemaChange::acquire_in_tree(Oid table, txn::LockMode mode) {
+  acquire_above(table, mode);
+  acquire(table, mode);
+  const Table* found = catalog().find_table(table);
+  if (found == nullptr || (!found->is_partitioned() && found->partition_of == 0)) return;
+  lock(table, mode);
+}
+
+void SchemaChange::lock(Oid relation, txn::LockMode mode) {
+  // Readers keep the partitions of their snapshot.
+  const txn::LockMode above = std::min(mode, txn::LockMode::kBlockRowLocks);
+  acquire_above(relation, above);
+  lock_alone(relation, mode);
+  acquire_above(relation, above);  // It may have been attached meanwhile.
+  const auto lock_below = [&](const auto& self, Oid table) -> void {
+    if (!catalog().partition_maps.contains(table)) return;
+    for (const PartitionMap::Member& member : partition_map(catalog(), table).members) {
+      lock_alone(member.table->oid, mode);
+      self(self, member.table->oid);
+    }
+  };
+  lock_below(lock_below, relation);
 }
 
 void SchemaChange::lock_for_long(Oid relation) {
   acquire(kLongWorkLock | relation, txn::LockMode::kExclusive);
 }
 
-void SchemaChange::lock(Oid relation, txn::LockMode mode) {
+void SchemaChange::lock_alone(Oid relation, txn::LockMode mode) {
   runtime.check_interrupts();
   acquire(kLongWorkLock | relation, txn::LockMode::kRead);
   acquire(relation, mode);

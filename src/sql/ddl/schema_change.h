@@ -74,6 +74,11 @@ class SchemaChange {
   // not exist once the locks are held.
   std::optional<RelationName> lock(const QualifiedName& name, txn::LockMode mode);
   void lock(Oid relation, txn::LockMode mode);
+  // Those two also lock a table's partitions, and keep out who would write it through its parents (S22). This
+  // does not.
+  void lock_alone(Oid relation, txn::LockMode mode);
+  // acquire(), but lock() for a table in a tree of partitions.
+  void acquire_in_tree(Oid table, txn::LockMode mode);
   // Before lock(), for work that may take hours. Other DDL then waits without holding writers up.
   void lock_for_long(Oid relation);
   // For LOCK TABLE, by PostgreSQL's number for the mode.
@@ -130,6 +135,7 @@ class SchemaChange {
   void rely_on_others(const Object& object, std::set<Oid> relations);
   // Those on a relation are tested under its lock, and so cannot be lost.
   bool keeps_rights_of(const StoredRole& before);
+  void acquire_above(Oid table, txn::LockMode mode);
   void require_whole_snapshot();
 
   CatalogWriter writer_;

@@ -174,6 +174,9 @@ void TableEditor::check_retyped() {
 }
 
 void TableEditor::bind_indexes_again() {
+  for (KeyPart& part : table_.partition_key.parts) {
+    if (part.expression) part = expression_part(ParsedExpression(part.expression.text).node());
+  }
   for (Index& index : table_.indexes) {
     if (index.predicate)
       index.predicate = bind_condition(ParsedExpression(index.predicate.text).node(), "index predicates");
@@ -211,7 +214,10 @@ void TableEditor::add_constraint(const PgQuery__Constraint& constraint, const ch
     case PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN:
       return written_keys_.push_back({constraint, column});
     case PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED:
-      return generate_column(require_column(table_, column), *constraint.raw_expr);
+      pass_down([column, expression = constraint.raw_expr](TableEditor& editor) {
+        editor.generate_column(require_column(editor.table_, column), *expression);
+      });
+      return steps_.back()(*this);
     case PG_QUERY__CONSTR_TYPE__CONSTR_EXCLUSION:
       throw unsupported("an EXCLUDE constraint", constraint.location);
     default:
@@ -316,7 +322,13 @@ void TableEditor::update_trees() {
   }
 }
 
+// A key is tested once all partitions on both its sides are in their new form.
 void TableEditor::save() {
+  store();
+  verify_foreign_keys();
+}
+
+void TableEditor::store() {
   if (is_new()) hold_off_wide_publications(change_);
   if (!retyped_.empty()) {
     check_retyped();
@@ -328,11 +340,12 @@ void TableEditor::save() {
   }
   limit_expressions(expressions_of(table_), expressions_of(before_));
   add_foreign_keys();
+  if (table_.is_partitioned()) fit_partitioning();
   update_parents();
   update_trees();
   change_.save(table_);
   if (!table_.dropped_columns.empty()) change_.runtime.services.has_dropped_columns = true;
-  verify_foreign_keys();
+  if (table_.is_partitioned()) update_partitions();
 }
 
 }  // namespace tideline::sql

@@ -15,6 +15,7 @@ class TableEditor {
   // In columns.cpp. A new column's keys and checks wait for add_column_constraints(), since they may
   // name later columns.
   void add_column(const PgQuery__ColumnDef& definition);
+  void override_column(const PgQuery__ColumnDef& definition);  // In a new partition.
   void drop_column(std::uint16_t column, bool cascade);
   void change_type(std::uint16_t column, const PgQuery__ColumnDef& definition);
   void set_default(std::uint16_t column, const Node* expression);
@@ -44,6 +45,18 @@ class TableEditor {
 
   // In foreign_keys.cpp.
   void alter_constraint(const PgQuery__Constraint& constraint);
+
+  // In inheritance.cpp. save() gives each partition these steps, and then the table's constraints, indexes
+  // and row triggers.
+  using Step = std::function<void(TableEditor&)>;
+  void pass_down(Step step) { steps_.push_back(std::move(step)); }
+  void keep_from_partitions() { only_ = true; }  // ONLY.
+  void partition_by(const PgQuery__PartitionSpec& spec);
+  void inherit_column(const Column& column);
+  void join(const Table& parent, PartitionBound bound);
+  void leave_parent();
+  // Without its name.
+  Index& add_index_like(const Index& model);
 
  private:
   struct WrittenKey {
@@ -109,6 +122,17 @@ class TableEditor {
   void update_parents();
   void verify_foreign_keys();
 
+  void store();
+  void fit_partitioning();
+  void update_partitions();
+  void follow(const Table& parent_before, const Table& parent);
+  void follow_columns(const Table& parent_before, const Table& parent);
+  void follow_checks(const Table& parent);
+  void follow_indexes(const Table& parent);
+  void follow_foreign_keys(const Table& parent);
+  void follow_triggers(const Table& parent);
+  [[nodiscard]] bool is_being_attached() const { return !is_new() && before_.partition_of == 0; }
+
   SchemaChange& change_;
   Table before_;
   Table table_;
@@ -121,6 +145,9 @@ class TableEditor {
   std::map<Oid, Oid> retyped_keys_;  // The foreign keys of those columns, each with its child.
   bool rewrites_ = false;
   bool only_copies_ = false;
+  std::vector<Step> steps_;
+  bool only_ = false;
+  bool cascades_ = false;  // An index was dropped so.
 };
 
 [[nodiscard]] StoredExpr to_stored(const ExprPtr& bound, std::span<const std::string> columns,

@@ -1,6 +1,8 @@
 // CREATE TABLE, ALTER TABLE, CREATE INDEX and REINDEX.
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
+#include "sql/ddl/partitions.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/triggers.h"
@@ -18,6 +20,8 @@ bool add_column(SchemaChange& change, TableEditor& editor, const PgQuery__AlterT
     return false;
   }
   editor.add_column(column);
+  editor.pass_down(
+      [added = editor.table().columns.back()](TableEditor& partition) { partition.inherit_column(added); });
   return true;
 }
 
@@ -120,6 +124,24 @@ void apply(SchemaChange& change, TableEditor& editor, const PgQuery__AlterTableC
   }
 }
 
+// What partitions cannot tell from their parent's new definition.
+void pass_down(SchemaChange& change, TableEditor& editor, const PgQuery__AlterTableCmd& command) {
+  if (switches_triggers(command)) {
+    editor.pass_down(
+        [&command](TableEditor& partition) { switch_inherited_triggers(partition.table(), command); });
+  } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity) {
+    editor.pass_down([&command](TableEditor& partition) {
+      Column& column = partition.table().columns[require_column(partition.table(), command.name)];
+      if (std::exchange(column.identity, Identity::kNone) != Identity::kNone) column.default_value = {};
+    });
+  } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn ||
+             command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType ||
+             command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault ||
+             command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression) {
+    editor.pass_down([&change, &command](TableEditor& partition) { apply(change, partition, command); });
+  }
+}
+
 void apply_all(SchemaChange& change, TableEditor& editor, NodeList commands) {
   std::vector<const PgQuery__ColumnDef*> added;
   for (const Pass pass :
@@ -129,6 +151,7 @@ void apply_all(SchemaChange& change, TableEditor& editor, NodeList commands) {
       if (pass_of(command) != pass) continue;
       if (pass != Pass::kAddColumn) {
         apply(change, editor, command);
+        pass_down(change, editor, command);
       } else if (add_column(change, editor, command)) {
         added.push_back(command.def->column_def);
       }
@@ -146,7 +169,13 @@ std::optional<TableEditor> edit_for_index(SchemaChange& change, const PgQuery__I
   change.require_owner(table, "table");
   if (!change.may_create_in(table.schema, statement.idxname, statement.if_not_exists != 0))
     return std::nullopt;
-  return std::optional<TableEditor>(std::in_place, change, std::move(table), "CREATE INDEX");
+  if (table.is_partitioned() && statement.concurrent != 0) {
+    throw unsupported("CREATE INDEX CONCURRENTLY on a partitioned table")
+        .with_hint("Create it ON ONLY the table, and concurrently on each partition. Then attach those.");
+  }
+  std::optional<TableEditor> editor(std::in_place, change, std::move(table), "CREATE INDEX");
+  if (statement.relation->inh == 0) editor->keep_from_partitions();
+  return editor;
 }
 
 // Also gives the one index that the statement names, or 0 for all.
@@ -189,7 +218,9 @@ void change_sequence_owner(SchemaChange& change, Sequence sequence, NodeList com
 }  // namespace
 
 void create_table(SchemaChange& change, const PgQuery__CreateStmt& statement) {
-  refuse_other_fields(statement.base, {"relation", "table_elts", "options", "if_not_exists"});
+  refuse_other_fields(statement.base, {"relation", "table_elts", "options", "if_not_exists", "partspec",
+                                       "partbound", "inh_relations"});
+  if (statement.n_inh_relations > 0 && statement.partbound == nullptr) throw unsupported("INHERITS");
   check_storage_options(NODES(statement, options), true);
   const QualifiedName name(change.runtime, *statement.relation);
   const std::optional<Oid> schema = change.may_create(name, statement.if_not_exists != 0);
@@ -201,9 +232,13 @@ void create_table(SchemaChange& change, const PgQuery__CreateStmt& statement) {
   table.schema = *schema;
   table.oid = change.claim(table.schema, table.name);
   TableEditor editor(change, std::move(table));
+  if (statement.partbound != nullptr) create_partition(change, editor, statement);
   for (const Node* element : NODES(statement, table_elts)) {
-    if (NODE_IS(*element, COLUMN_DEF)) editor.add_column(*element->column_def);
+    if (!NODE_IS(*element, COLUMN_DEF)) continue;
+    statement.partbound != nullptr ? editor.override_column(*element->column_def)
+                                   : editor.add_column(*element->column_def);
   }
+  if (statement.partspec != nullptr) editor.partition_by(*statement.partspec);
   for (const Node* element : NODES(statement, table_elts)) {
     if (NODE_IS(*element, COLUMN_DEF)) {
       editor.add_column_constraints(*element->column_def);
@@ -214,9 +249,11 @@ void create_table(SchemaChange& change, const PgQuery__CreateStmt& statement) {
     }
   }
   editor.save();
+  if (statement.partbound != nullptr) admit_partition(change, editor.table());
 }
 
 void alter_table(SchemaChange& change, const PgQuery__AlterTableStmt& statement) {
+  if (attach_or_detach(change, statement)) return;
   const bool of_sequence = statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE;
   if (!of_sequence && statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) {
     throw unsupported("ALTER " + enum_name(pg_query__object_type__descriptor, statement.objtype));
@@ -241,6 +278,10 @@ void alter_table(SchemaChange& change, const PgQuery__AlterTableStmt& statement)
   }
   TableEditor editor(change, change.lock_table(name, mode));
   change.require_owner(editor.table(), "table");
+  const bool only = statement.relation->inh == 0;
+  if (only) editor.keep_from_partitions();
+  for (const Node* command : NODES(statement, cmds))
+    require_consistent_tree(change.catalog(), editor.table(), *command->alter_table_cmd, only);
   apply_all(change, editor, NODES(statement, cmds));
   editor.save();
 }
@@ -266,16 +307,21 @@ bool is_concurrent(const PgQuery__ReindexStmt& statement) {
 
 void reindex(SchemaChange& change, const PgQuery__ReindexStmt& statement) {
   auto [table, only] = lock_to_reindex(change, statement);
-  TableEditor editor(change, std::move(table), "REINDEX");
-  for (Index& index : editor.table().indexes) {
-    if (only != 0 && index.oid != only) continue;
-    if (index.primary) {  // It is the table itself.
-      change.lock(editor.table().oid, TableEditor::kLockToCopy);
-      editor.copy_to_new_trees();
-    } else {
-      editor.rebuild_index(index);
+  const auto rebuild = [&change, named = only](TableEditor& editor) {
+    const Index* chosen = find_heir(change.catalog(), editor.table(), &Table::indexes, named);
+    for (Index& index : editor.table().indexes) {
+      if (named != 0 && &index != chosen) continue;
+      if (index.primary) {  // It is the table itself.
+        change.lock(editor.table().oid, TableEditor::kLockToCopy);
+        editor.copy_to_new_trees();
+      } else {
+        editor.rebuild_index(index);
+      }
     }
-  }
+  };
+  TableEditor editor(change, std::move(table), "REINDEX");
+  rebuild(editor);
+  editor.pass_down(rebuild);
   editor.save();
 }
 

@@ -33,7 +33,7 @@ Trigger& require_trigger(Table& table, std::string_view name) {
 
 void save_in_order(SchemaChange& change, Table& table) {
   std::ranges::sort(table.triggers, {}, &Trigger::name);
-  change.save(table);
+  table.is_partitioned() ? TableEditor(change, table).save() : change.save(table);
 }
 
 Table lock_own_table(SchemaChange& change, const QualifiedName& name, txn::LockMode mode) {
@@ -99,7 +99,8 @@ void create(SchemaChange& change, const Node& node) {
   Table table = lock_to_create(change, *statement.relation);
   Trigger trigger = bind_trigger(change, table, statement);
   if (Trigger* old = find_trigger(table, trigger.name)) {
-    if (statement.replace == 0 || old->is_constraint()) throw duplicate("trigger", table, trigger.name);
+    if (statement.replace == 0 || old->is_constraint() || old->inherited_from != 0)
+      throw duplicate("trigger", table, trigger.name);
     trigger.oid = old->oid;
     trigger.comment = old->comment;
     *old = std::move(trigger);
@@ -138,16 +139,21 @@ void drop(SchemaChange& change, const Node& node) {
   if (seen == nullptr || std::ranges::count(seen->triggers, name, &Trigger::name) == 0)
     return report(missing_trigger(relation.name, name));
   Table table = lock_own_table(change, relation, txn::LockMode::kExclusive);
+  if (const Trigger* trigger = find_trigger(table, name); trigger != nullptr && trigger->inherited_from != 0)
+    throw SqlError(sqlstate::kDependentObjectsExist,
+                   "cannot drop trigger {} because the trigger of its parent table requires it", name);
   if (std::erase_if(table.triggers, [&doomed = name](const Trigger& each) { return each.name == doomed; }) ==
       0)
     return report(missing_trigger(table.name, name));
-  change.save(table);
+  save_in_order(change, table);
 }
 
 void rename(SchemaChange& change, const Node& node) {
   const PgQuery__RenameStmt& statement = *node.rename_stmt;
   Table table = lock_own_table(change, {change.runtime, *statement.relation}, txn::LockMode::kExclusive);
   Trigger& trigger = require_trigger(table, statement.subname);
+  if (trigger.inherited_from != 0)
+    throw unsupported("renaming a trigger that a partition has from its parent");
   if (const Trigger* other = find_trigger(table, statement.newname); other != nullptr && other != &trigger)
     throw duplicate("trigger", table, other->name);
   trigger.name = statement.newname;
@@ -194,6 +200,13 @@ void switch_triggers(Table& table, const PgQuery__AlterTableCmd& command) {
   const std::span chosen =
       *command.name == '\0' ? table.triggers : std::span(&require_trigger(table, command.name), 1);
   for (Trigger& trigger : chosen) trigger.state = state_after(command).value_or(trigger.state);
+}
+
+void switch_inherited_triggers(Table& partition, const PgQuery__AlterTableCmd& command) {
+  for (Trigger& trigger : partition.triggers) {
+    if (trigger.inherited_from != 0 && (*command.name == '\0' || trigger.name == command.name))
+      trigger.state = state_after(command).value_or(trigger.state);
+  }
 }
 
 void set_condition(Trigger& trigger, const Node& written, const Table& table, Runtime& runtime) {

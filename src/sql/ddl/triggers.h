@@ -11,6 +11,7 @@ namespace tideline::sql {
 // ENABLE TRIGGER and DISABLE TRIGGER, in all their forms.
 [[nodiscard]] bool switches_triggers(const PgQuery__AlterTableCmd& command);
 void switch_triggers(Table& table, const PgQuery__AlterTableCmd& command);
+void switch_inherited_triggers(Table& partition, const PgQuery__AlterTableCmd& command);
 
 void set_condition(Trigger& trigger, const Node& written, const Table& table, Runtime& runtime);
 

@@ -1,6 +1,7 @@
 // TRUNCATE gives tables new trees. The old ones stay readable for older snapshots.
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/publications.h"
 #include "sql/exec/row_notes.h"
@@ -9,8 +10,17 @@
 namespace tideline::sql {
 namespace {
 
+void add_with_partitions(SchemaChange& change, Oid table, std::vector<Oid>& emptied) {
+  for (const Table* each : tree_of(change.catalog(), *change.catalog().tables.at(table))) {
+    if (std::ranges::count(emptied, each->oid) == 0) emptied.push_back(each->oid);
+  }
+}
+
 void add_children(SchemaChange& change, const Table& table, bool cascade, std::vector<Oid>& emptied) {
-  for (const Oid oid : table.children) {
+  std::vector<Oid> children;
+  for (const Table* referenced : lineage_of(change.catalog(), table))
+    children.insert(children.end(), referenced->children.begin(), referenced->children.end());
+  for (const Oid oid : children) {
     if (std::ranges::count(emptied, oid) > 0) continue;
     const Table& child = *change.catalog().find_table(oid);
     if (!cascade) {
@@ -23,7 +33,7 @@ void add_children(SchemaChange& change, const Table& table, bool cascade, std::v
     change.runtime.require(change.catalog(), child, privilege::kTruncate);
     change.runtime.notice(kSuccess, fmt::format("truncate cascades to table \"{}\"", child.name));
     change.lock(oid, txn::LockMode::kExclusive);
-    emptied.push_back(oid);
+    add_with_partitions(change, oid, emptied);
   }
 }
 
@@ -32,7 +42,9 @@ std::vector<Oid> lock_named_tables(SchemaChange& change, const PgQuery__Truncate
   std::vector<Oid> named;
   for (const Node* name : NODES(statement, relations)) {
     const Oid oid = change.lock_table({change.runtime, *name->range_var}, txn::LockMode::kExclusive).oid;
-    if (std::ranges::count(named, oid) == 0) named.push_back(oid);
+    if (name->range_var->inh == 0 && change.catalog().partition_maps.contains(oid))
+      throw SqlError(sqlstate::kWrongObjectType, "cannot truncate only a partitioned table");
+    add_with_partitions(change, oid, named);
   }
   return named;
 }
@@ -71,7 +83,7 @@ void replace_trees(SchemaChange& change, const PgQuery__TruncateStmt& statement,
     for (Index& index : table.indexes) {
       if (!index.primary) change.drop_tree(index.tree);
       index.tree = index.primary ? table.tree : change.create_tree();
-      index.state = IndexState::kValid;
+      if (!table.is_partitioned()) index.state = IndexState::kValid;
     }
     change.save(table);
   }

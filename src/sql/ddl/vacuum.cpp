@@ -3,6 +3,7 @@
 #include <array>
 #include <ranges>
 
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/plan/planner.h"
@@ -71,7 +72,7 @@ std::vector<Oid> find_tables(Runtime& runtime, const PgQuery__VacuumStmt& statem
     }
     const Table& table = find_table(runtime, catalog, *named.relation);
     (void)find_columns(table, strings_of(NODES(named, va_cols)));
-    tables.push_back(table.oid);
+    for (const Table* each : tree_of(catalog, table)) tables.push_back(each->oid);
   }
   if (statement.n_rels == 0) std::ranges::copy(std::views::keys(catalog.tables), std::back_inserter(tables));
   return tables;

@@ -30,6 +30,7 @@ struct Chunk {
 
 // A range of the driver's keys, and the rows that it has given so far.
 struct Stretch {
+  const Table* table = nullptr;
   Bytes from;
   Bytes until;
   std::deque<Chunk> chunks;
@@ -60,9 +61,12 @@ struct Helper {
 // Hands out stretches in key order, and gives back their rows in that order.
 class Team {
  public:
-  Team(HelperTokens tokens, const SlotList& kept, TreeId tree, txn::KeyRange rest)
+  Team(HelperTokens tokens, const SlotList& kept, const TableScan& driver, TreeId tree, txn::KeyRange rest)
       : tokens_(std::move(tokens)),
         kept_(kept),
+        start_of_range_(driver.start_of_range()),
+        table_(&driver.table()),
+        later_leaves_(driver.later_leaves().begin(), driver.later_leaves().end()),
         tree_(tree),
         from_(rest.from),
         until_(rest.until.value_or("")) {}
@@ -151,11 +155,19 @@ class Team {
     Stretch& stretch = stretches_.emplace_back();
     stretch.until = std::min(end.value_or(until_), until_);
     stretch.from = std::exchange(from_, stretch.until);
+    stretch.table = table_;
+    if (from_ >= until_ && !later_leaves_.empty()) {
+      table_ = later_leaves_.front();
+      later_leaves_.pop_front();
+      tree_ = helper.driver->tree_in(*table_);
+      from_ = start_of_range_;
+    }
     return &stretch;
   }
 
   void read(Helper& helper, Stretch& stretch, Chunk& chunk) {
     helper.execution.runtime().check_interrupts();
+    helper.driver->turn_to(*stretch.table);
     helper.driver->confine({stretch.from, stretch.until});
     for (helper.root->open(); helper.root->next();) {
       if (chunk.rows++ == 0)
@@ -179,10 +191,13 @@ class Team {
 
   HelperTokens tokens_;
   const SlotList& kept_;
-  TreeId tree_;
+  Bytes start_of_range_;
 
-  Mutex mutex_;  // Guards the next six.
-  Bytes from_;   // What is left to hand out.
+  Mutex mutex_;  // Guards the next nine.
+  const Table* table_;
+  std::deque<const Table*> later_leaves_;
+  TreeId tree_;
+  Bytes from_;  // What is left to hand out.
   Bytes until_;
   std::size_t leaves_per_stretch_ = kFewestLeaves;
   std::deque<Stretch> stretches_;
@@ -240,7 +255,7 @@ class Gather final : public Operator {
     if (writes && execution().rows_written < after_writes_) return false;
     HelperTokens tokens(workspace(), writes ? kMaxHelpersOfWriter : kMaxHelpers);
     if (tokens.count() == 0) return false;
-    team_ = std::make_unique<Team>(std::move(tokens), kept_, tree, rest);
+    team_ = std::make_unique<Team>(std::move(tokens), kept_, driver_, tree, rest);
     if (!team_->start(slots(), input(), driver_)) team_.reset();
     return team_ != nullptr;
   }

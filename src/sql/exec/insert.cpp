@@ -11,28 +11,30 @@ class Insert final : public Operator {
   Insert(Slots& slots, OperatorPtr input, InsertPlan plan)
       : Operator(slots, std::move(input)),
         plan_(std::move(plan)),
-        writer_(execution(), *plan_.table,
-                Trigger::kInsert | (plan_.on_conflict && plan_.on_conflict->updates ? Trigger::kUpdate : 0)) {
+        writers_(
+            execution(), *plan_.table,
+            Trigger::kInsert | (plan_.on_conflict && plan_.on_conflict->updates ? Trigger::kUpdate : 0)) {
     if (plan_.on_conflict && plan_.on_conflict->updates) {
+      all_columns_.assign(plan_.values.size(), true);
       decoder_.emplace(*plan_.table);
-      updater_.emplace(slots, plan_.first, writer_, plan_.values.size(), plan_.on_conflict->assignments);
+      updater_.emplace(slots, plan_.first, writers_, plan_.values.size(), plan_.on_conflict->assignments);
     }
   }
 
   void open() override {
-    writer_.begin_statement();
+    writers_.begin_statement();
     input().open();
   }
 
   bool next() override {
     try {
       if (!execution().may_write_in_batches() || plan_.returns_rows || plan_.on_conflict ||
-          !writer_.can_defer_inserts()) {
+          (!writers_.is_partitioned() && !writer().can_defer_inserts())) {
         if (insert_next()) return true;
       } else {
         insert_rest();
       }
-      writer_.end_statement();
+      writers_.end_statement();
       return false;
     } catch (SqlError& error) {
       if (plan_.origin != nullptr && error.context.empty())
@@ -43,13 +45,37 @@ class Insert final : public Operator {
 
   void close() noexcept override {
     arena_.reset();
-    writer_.release_buffers();
+    for (TargetWriters::Leaf* leaf : writers_.used()) leaf->deferred_lines.clear();
+    writers_.release_buffers();
     release_large_buffers(existing_);
     if (updater_) updater_->release_buffers();
     Operator::close();
   }
 
  private:
+  [[nodiscard]] TableWriter& writer() const { return writers_.current().writer; }
+
+  void route(const Value* row) {
+    writers_.route(row);
+    for (const Slot first : {plan_.first, plan_.proposed})
+      slots().from(first)[plan_.values.size()] = Value::integer(writers_.current().table.oid);
+  }
+
+  TableWriter::Arbiters arbiters_of(const ConflictAction& action) {
+    if (!writers_.is_partitioned()) return action.arbiters;
+    TargetWriters::Leaf& leaf = writers_.current();
+    if (leaf.arbiters) return *leaf.arbiters;
+    std::vector<const Index*> own;
+    for (const Index& index : leaf.table.indexes) {
+      const auto is_its_source = [&](const Index* arbiter) {
+        return find_heir(*execution().catalog, leaf.table, &Table::indexes, arbiter->oid) == &index;
+      };
+      if (action.on_any_key ? index.unique : std::ranges::any_of(action.arbiters, is_its_source))
+        own.push_back(&index);
+    }
+    return leaf.arbiters.emplace(std::move(own));
+  }
+
   // The pointer itself is null for a table without columns.
   std::optional<const Value*> next_row() {
     while (input().next()) {
@@ -57,7 +83,12 @@ class Insert final : public Operator {
       Value* row = slots().from(plan_.proposed);
       for (std::size_t i = 0; i < plan_.values.size(); ++i)
         row[i] = slots().evaluate(*plan_.values[i], arena_);
-      if (writer_.admit(row)) return row;
+      if (writers_.is_partitioned()) route(row);
+      if (!writer().admit(row)) continue;
+      if (writers_.is_partitioned() && writer().fires_before_row(Trigger::kInsert) &&
+          !writer().is_within_bounds(row))
+        throw unsupported("moving a row to another partition in a BEFORE INSERT trigger");
+      return row;
     }
     return std::nullopt;
   }
@@ -66,7 +97,7 @@ class Insert final : public Operator {
     while (const auto row = next_row()) {
       if (plan_.xmax) slots()[*plan_.xmax] = Value::integer(0);
       if (!plan_.on_conflict) {
-        writer_.insert(*row);
+        writer().insert(*row);
       } else if (!upsert(*plan_.on_conflict, *row)) {
         continue;
       }
@@ -77,44 +108,56 @@ class Insert final : public Operator {
   }
 
   void insert_rest() {
-    lines_.clear();
     while (defer_next()) {
       ++execution().rows_written;
-      if (writer_.wants_flush()) flush();
+      if (writer().wants_flush()) flush();
     }
-    flush();
-    writer_.finish_deferred();
+    flush_all();
+    for (TargetWriters::Leaf* leaf : writers_.used()) leaf->writer.finish_deferred();
+  }
+
+  void flush_all() {
+    for (TargetWriters::Leaf* leaf : writers_.used()) {
+      writers_.turn_to(*leaf);
+      flush();
+    }
   }
 
   bool defer_next() {
     try {
       const auto row = next_row();
-      if (row) writer_.defer_insert(*row);
-      if (plan_.origin != nullptr) lines_.push_back(plan_.origin->line());
-      return row.has_value();
+      if (!row) return false;
+      if (writers_.is_partitioned() && !writer().can_defer_inserts()) {
+        writer().insert(*row);
+        return true;
+      }
+      writer().defer_insert(*row);
+      if (plan_.origin != nullptr) writers_.current().deferred_lines.push_back(plan_.origin->line());
+      return true;
     } catch (const SqlError& error) {
       // Of two faults in the data, the client must hear of the earlier.
-      if (error.state.starts_with("22") || error.state.starts_with("23")) flush();
+      if (error.state.starts_with("22") || error.state.starts_with("23")) flush_all();
       throw;
     }
   }
 
   void flush() {
-    writer_.flush([this](std::size_t row, const txn::BatchWrite& write) {
+    writer().flush([this](std::size_t row, const txn::BatchWrite& write) {
       try {
-        writer_.insert_deferred(write);
+        writer().insert_deferred(write);
       } catch (SqlError& error) {
-        if (plan_.origin != nullptr) error.context = plan_.origin->describe(lines_[row]);
+        if (plan_.origin != nullptr)
+          error.context = plan_.origin->describe(writers_.current().deferred_lines[row]);
         throw;
       }
     });
-    lines_.clear();
+    writers_.current().deferred_lines.clear();
   }
 
   // Starts again whenever the conflicting row changes under it.
   bool upsert(const ConflictAction& action, const Value* row) {
     for (;; tick()) {
-      if (writer_.insert_unless_taken(row, action.arbiters, existing_)) {
+      if (writer().insert_unless_taken(row, arbiters_of(action), existing_)) {
         if (action.updates) std::copy_n(row, plan_.values.size(), slots().from(plan_.first));
         return true;
       }
@@ -126,8 +169,8 @@ class Insert final : public Operator {
                 "constrained values.");
       }
       // The update must be judged and computed on what the row's holder leaves.
-      const bool fires = writer_.fires_before_row(Trigger::kUpdate);
-      const bool may_wait = existing_.may_be_locked || writer_.update_lock() == txn::RowLock::kUpdate;
+      const bool fires = writer().fires_before_row(Trigger::kUpdate);
+      const bool may_wait = existing_.may_be_locked || writer().update_lock() == txn::RowLock::kUpdate;
       if (action.updates && (may_wait || fires) && !lock_existing()) continue;
       if (existing_.committed_since_snapshot && runtime().mode.repeatable()) {
         throw SqlError(sqlstate::kSerializationFailure,
@@ -135,6 +178,7 @@ class Insert final : public Operator {
       }
       if (!decoder_ || !updater_) return false;
       if (existing_.committed_since_snapshot) runtime().take_newest_labels();
+      decoder_->turn_to(writers_.current().table, all_columns_);
       decoder_->decode(existing_, slots().from(plan_.first), arena_);
       const bool wanted = slots().passes(action.condition);
       if (wanted ? update_existing(*updater_) : lock_existing()) return wanted;
@@ -153,17 +197,17 @@ class Insert final : public Operator {
   }
 
   bool lock_existing() {
-    const txn::RowLock mode = writer_.update_lock();
-    return must(execution().transaction().lock(execution().snapshot, plan_.table->tree, existing_, mode)) ==
-           txn::Outcome::kDone;
+    const txn::RowLock mode = writer().update_lock();
+    return must(execution().transaction().lock(execution().snapshot, writers_.current().table.tree, existing_,
+                                               mode)) == txn::Outcome::kDone;
   }
 
   InsertPlan plan_;
-  TableWriter writer_;
+  TargetWriters writers_;
+  std::vector<bool> all_columns_;
   std::optional<RowDecoder> decoder_;
   std::optional<RowUpdater> updater_;
   txn::Row existing_;
-  std::vector<std::uint64_t> lines_;  // Of the deferred rows.
   Arena arena_{memory()};
 };
 

@@ -11,6 +11,7 @@ struct ConflictAction {
   bool updates = false;
   std::vector<ColumnAssignment> assignments;
   ExprPtr condition;
+  bool on_any_key = false;  // A partition may have more of them.
 };
 
 // Where the rows of an insertion come from, for its errors.

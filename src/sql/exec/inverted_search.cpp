@@ -156,16 +156,15 @@ double InvertedSearch::estimate() {
   return fewest;
 }
 
-void InvertedSearch::open() {
+void InvertedSearch::open(TreeId index, TreeId table) {
   if (!find_choices()) return;
   const bool merges = std::ranges::any_of(choices_, [](Choice choice) { return choice.size() > 1; });
   if (choices_.size() > (merges ? 1 : kMostLists)) keep_rarest();
   for (const Choice choice : choices_)
-    lists_.push_back(std::make_unique<RowKeys>(slots_.execution, path_.tree(), choice));
+    lists_.push_back(std::make_unique<RowKeys>(slots_.execution, index, choice));
   // As for @> '{}', where any row may match.
   static constexpr std::array<ByteView, 1> kNoTerm;
-  if (choices_.empty())
-    lists_.push_back(std::make_unique<RowKeys>(slots_.execution, path_.table->tree, kNoTerm));
+  if (choices_.empty()) lists_.push_back(std::make_unique<RowKeys>(slots_.execution, table, kNoTerm));
 }
 
 // The lists take turns to catch up with the one that is furthest on.

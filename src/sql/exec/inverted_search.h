@@ -13,7 +13,7 @@ class InvertedSearch {
   InvertedSearch& operator=(const InvertedSearch&) = delete;
   ~InvertedSearch();
 
-  void open();
+  void open(TreeId index, TreeId table);  // The path's own, or those of another partition.
   // Each once, in rising order. It lasts until the next call.
   std::optional<ByteView> next();
   void close() noexcept;

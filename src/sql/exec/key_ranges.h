@@ -69,7 +69,8 @@ struct AccessPath {
   Direction direction = Direction::kForward;  // Backward only with one range.
   bool whole_keys = false;                    // Each key is complete, and so has at most one row.
   bool index_only = false;                    // The index's entries hold every wanted column.
-  double most_skips = 0;  // For the planner: with more values in a part of the kind kEach, it is of no use.
+  bool is_sample = false;  // `table` stands for all the partitions whose indexes are like its own.
+  double most_skips = 0;   // For the planner: with more values in a part of the kind kEach, it is of no use.
 };
 
 // The ranges of a path, in rising order.

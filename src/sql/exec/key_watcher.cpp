@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/exec/reference.h"
 
 namespace tideline::sql {
@@ -32,6 +33,7 @@ class KeyWatcher final : public RowListener {
   };
 
   void updated(const RowChange& change);
+  const Value* if_still_parent(const Watch& watch, const Value* moved);
   void pack(const Watch& watch, const Value* row);
   void add_for_child(const Watch& watch, const Value* row, ByteView row_key);
   void add_for_parent(const Watch& watch, const Value* before, const Value* after);
@@ -40,15 +42,20 @@ class KeyWatcher final : public RowListener {
   const Table& table_;
   std::vector<Watch> as_parent_;
   std::vector<Watch> as_child_;
+  bool assigns_referenced_ = false;
   Bytes values_;
 };
 
 KeyWatcher::KeyWatcher(const Execution& execution, const Table& table)
     : execution_(execution), table_(table) {
   for (const ForeignKey& key : table.foreign_keys) as_child_.push_back({&key, table.oid, key.columns});
-  for (const Oid child : table.children) {
-    for (const ForeignKey& key : execution.catalog->tables.at(child)->foreign_keys) {
-      if (key.parent == table.oid) as_parent_.push_back({&key, child, parent_columns(table, key)});
+  for (const Table* parent : lineage_of(*execution.catalog, table)) {
+    for (const Oid oid : parent->children) {
+      const Table& child = *execution.catalog->tables.at(oid);
+      if (child.is_partitioned()) continue;  // Each of its leaves has the key too.
+      for (const ForeignKey& key : child.foreign_keys) {
+        if (key.parent == parent->oid) as_parent_.push_back({&key, oid, parent_columns(*parent, key)});
+      }
     }
   }
   // Actions are taken in the order in which their keys were made.
@@ -69,11 +76,11 @@ void KeyWatcher::limit_updates_to(const std::vector<bool>& assigned) {
       watch.assigned =
           std::ranges::any_of(watch.columns, [&](std::uint16_t column) { return assigned[column]; });
   }
+  assigns_referenced_ = std::ranges::any_of(as_parent_, &Watch::assigned);
 }
 
 bool KeyWatcher::needs_updates() const {
-  return std::ranges::any_of(as_parent_, &Watch::assigned) ||
-         std::ranges::any_of(as_child_, &Watch::assigned);
+  return assigns_referenced_ || std::ranges::any_of(as_child_, &Watch::assigned);
 }
 
 void KeyWatcher::pack(const Watch& watch, const Value* row) {
@@ -108,6 +115,15 @@ void KeyWatcher::add_for_parent(const Watch& watch, const Value* before, const V
   execution_.runtime().events.add({head, {}, values_});
 }
 
+// To a key on a partitioned table, a row that moves within it is only updated.
+const Value* KeyWatcher::if_still_parent(const Watch& watch, const Value* moved) {
+  if (moved == nullptr) return nullptr;
+  Arena arena;
+  EvalContext context{&execution_.runtime(), &arena, moved};
+  const Catalog& catalog = *execution_.catalog;
+  return is_within_bounds(catalog, *catalog.tables.at(watch.key->parent), context, values_) ? moved : nullptr;
+}
+
 void KeyWatcher::row_changed(const RowChange& change) {
   switch (change.kind) {
     case RowChange::Kind::kInsert:
@@ -119,7 +135,8 @@ void KeyWatcher::row_changed(const RowChange& change) {
     case RowChange::Kind::kUpdate:
       return updated(change);
     case RowChange::Kind::kErase:
-      for (const Watch& watch : as_parent_) add_for_parent(watch, change.before, nullptr);
+      for (const Watch& watch : as_parent_)
+        add_for_parent(watch, change.before, if_still_parent(watch, change.after));
   }
 }
 
@@ -132,7 +149,7 @@ void KeyWatcher::updated(const RowChange& change) {
   const auto is_equal = [&](std::uint16_t column) {
     return same_key_value(table_.columns[column].type.id, before[column], after[column]);
   };
-  for (const Watch& watch : as_parent_) {
+  for (const Watch& watch : std::span(as_parent_).first(assigns_referenced_ ? as_parent_.size() : 0)) {
     if (watch.assigned && !std::ranges::all_of(watch.columns, is_identical))
       add_for_parent(watch, before, after);
   }
@@ -149,7 +166,10 @@ void KeyWatcher::updated(const RowChange& change) {
 }  // namespace
 
 std::unique_ptr<RowListener> watch_foreign_keys(const Execution& execution, const Table& table) {
-  if (table.foreign_keys.empty() && table.children.empty()) return nullptr;
+  const Table* referenced = &table;
+  while (referenced->children.empty() && referenced->partition_of != 0)
+    referenced = execution.catalog->find_table(referenced->partition_of);
+  if (table.foreign_keys.empty() && referenced->children.empty()) return nullptr;
   return std::make_unique<KeyWatcher>(execution, table);
 }
 

@@ -14,21 +14,24 @@ using RowOutcome = txn::Outcome;
 // Acts on each input row's newest version, as READ COMMITTED requires.
 class TargetOperator : public Operator {
  public:
-  TargetOperator(Slots& slots, OperatorPtr input, Target target)
+  TargetOperator(Slots& slots, OperatorPtr input, Target target, Trigger::Flags operation)
       : Operator(slots, std::move(input)),
         target_(std::move(target)),
-        decoder_(table(), target_.source.wanted) {}
+        decoder_(*target_.source.table, target_.source.wanted),
+        writers_(execution(), table(), operation) {}
 
   bool next() override {
     for (;;) {
       // A join below still uses the values that it gave.
       std::ranges::copy(input_values_, values());
       if (!input().next()) return false;
+      follow_input();
       if (act_on_newest(target_.scan != nullptr ? target_.scan->row() : read_input_row())) return true;
     }
   }
 
   void close() noexcept override {
+    writers_.release_buffers();
     release_large_buffers(row_);
     Operator::close();
   }
@@ -41,7 +44,21 @@ class TargetOperator : public Operator {
     return must(execution().transaction().lock(execution().snapshot, table().tree, row, lock_mode()));
   }
 
-  [[nodiscard]] const Table& table() const { return *target_.source.table; }
+  // Turns to the leaf from which the input's row has come.
+  void follow_input() {
+    if (!writers_.is_partitioned()) return;
+    writers_.turn_to(static_cast<Oid>(slots()[target_.source.leaf_slot()].as_integer()));
+    turn_to(writers_.current());
+  }
+
+  void turn_to(TargetWriters::Leaf& leaf) {
+    writers_.turn_to(leaf);
+    decoder_.turn_to(leaf.table, target_.source.wanted);
+  }
+
+  TargetWriters& writers() { return writers_; }
+  [[nodiscard]] TableWriter& writer() const { return writers_.current().writer; }
+  [[nodiscard]] const Table& table() const { return decoder_.table(); }
   [[nodiscard]] Slot first_slot() const { return target_.source.first; }
   [[nodiscard]] Value* values() const { return slots().from(first_slot()); }
   [[nodiscard]] const Target& target() const { return target_; }
@@ -81,7 +98,7 @@ class TargetOperator : public Operator {
   }
 
   txn::Row& read_input_row() {
-    input_values_.assign(values(), values() + table().columns.size());
+    input_values_.assign(values(), values() + table().columns.size() + (writers_.is_partitioned() ? 1 : 0));
     return read_row(slots()[target_.source.key.value_or(0)].as_bytes());
   }
 
@@ -99,6 +116,7 @@ class TargetOperator : public Operator {
 
   Target target_;
   RowDecoder decoder_;
+  TargetWriters writers_;
   txn::Row row_;
   std::vector<Value> input_values_;
   Arena arena_{memory()};
@@ -115,33 +133,24 @@ bool has_effects(const Execution& execution, std::span<const ColumnAssignment> a
 // UPDATE or DELETE.
 class RowChanger : public TargetOperator {
  public:
-  RowChanger(Slots& slots, OperatorPtr input, Target target, Trigger::Flags operation)
-      : TargetOperator(slots, std::move(input), std::move(target)),
-        writer_(execution(), table(), operation) {}
+  using TargetOperator::TargetOperator;
 
   void open() final {
     forget_last_run();
-    writer_.begin_statement();
+    writers().begin_statement();
     input().open();
   }
 
   bool next() final {
     if (change_next()) return true;
-    writer_.end_statement();
+    writers().end_statement();
     return false;
-  }
-
-  void close() noexcept override {
-    writer_.release_buffers();
-    TargetOperator::close();
   }
 
  protected:
   [[nodiscard]] virtual bool can_defer() const = 0;
   virtual void defer() = 0;
 
-  TableWriter& writer() { return writer_; }
-  [[nodiscard]] const TableWriter& writer() const { return writer_; }
   RowOutcome counted(RowOutcome outcome) {
     if (outcome == RowOutcome::kDone) ++execution().rows_written;
     return outcome;
@@ -154,23 +163,38 @@ class RowChanger : public TargetOperator {
       return TargetOperator::next();
     }
     while (input().next()) {
+      if (writers().is_partitioned() && !enter_leaf_of_input()) {
+        act_again(Bytes(slots()[target().source.key.value_or(0)].as_bytes()));
+        continue;
+      }
       defer();
       ++execution().rows_written;
-      if (writer_.wants_flush()) flush();
+      if (writer().wants_flush()) flush();
     }
-    flush();
-    writer_.finish_deferred();
+    for (TargetWriters::Leaf* leaf : writers().used()) {
+      turn_to(*leaf);
+      flush();
+      leaf->writer.finish_deferred();
+    }
     return false;
   }
 
+  // False if its rows cannot be written in batches.
+  bool enter_leaf_of_input() {
+    follow_input();
+    if (std::exchange(judged_leaf_, &table()) != &table()) leaf_can_defer_ = can_defer();
+    return leaf_can_defer_;
+  }
+
   void flush() {
-    writer_.flush([this](std::size_t, const txn::BatchWrite& write) {
+    writer().flush([this](std::size_t, const txn::BatchWrite& write) {
       --execution().rows_written;
       act_again(write.key);
     });
   }
 
-  TableWriter writer_;
+  const Table* judged_leaf_ = nullptr;
+  bool leaf_can_defer_ = false;
 };
 
 class Update final : public RowChanger {
@@ -178,7 +202,7 @@ class Update final : public RowChanger {
   Update(Slots& slots, OperatorPtr input, Target target, std::vector<ColumnAssignment> assignments)
       : RowChanger(slots, std::move(input), std::move(target), Trigger::kUpdate),
         can_defer_(!has_effects(execution(), assignments)),
-        updater_(slots, first_slot(), writer(), table().columns.size(), std::move(assignments)) {
+        updater_(slots, first_slot(), writers(), table().columns.size(), std::move(assignments)) {
     can_defer_ = can_defer_ && writer().can_defer_updates();
   }
 
@@ -190,7 +214,9 @@ class Update final : public RowChanger {
  private:
   RowOutcome act(txn::Row& row) override { return counted(updater_.update(row)); }
   [[nodiscard]] txn::RowLock lock_mode() const override { return writer().update_lock(); }
-  [[nodiscard]] bool can_defer() const override { return can_defer_; }
+  [[nodiscard]] bool can_defer() const override {
+    return can_defer_ && (table().partition_of == 0 || writer().can_defer_updates());
+  }
   void defer() override { updater_.defer(target().scan->row()); }
 
   bool can_defer_;
@@ -222,15 +248,21 @@ OperatorPtr make_update(Slots& slots, OperatorPtr input, Target target,
 }
 
 OperatorPtr make_delete(Slots& slots, OperatorPtr input, Target target) {
+  const auto tables = [&] { return tree_of(*slots.execution.catalog, *target.source.table); };
+  const auto can_defer = [&](const Table* table) {
+    return TableWriter::can_defer_erasures(slots.execution, *table);
+  };
   if (target.scan != nullptr && !target.scan->gives_one_row_at_most() && !target.returns_rows &&
-      !has_effects(slots.execution) &&
-      TableWriter::can_defer_erasures(slots.execution, *target.source.table)) {
+      !has_effects(slots.execution) && std::ranges::all_of(tables(), can_defer)) {
     TableSlots& source = target.source;
     source.version = slots.add();
     target.scan->give_version_in(*source.version);
     SlotList kept = {source.key.value_or(0), *source.version};
     std::vector<bool> indexed(source.wanted.size());
-    for (const Index& index : source.table->secondary_indexes()) mark_indexed_columns(index, indexed);
+    for (const Table* table : tables()) {
+      for (const Index& index : table->secondary_indexes()) mark_indexed_columns(index, indexed);
+    }
+    if (source.table->is_partitioned()) kept.push_back(source.leaf_slot());
     for (Slot column = 0; column < indexed.size(); ++column) {
       if (indexed[column]) kept.push_back(source.first + column);
     }

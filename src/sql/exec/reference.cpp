@@ -24,6 +24,13 @@ ExprPtr conversion(Runtime& runtime, std::size_t position, Type from, Type to, C
       .try_coerce(make_column(from, static_cast<std::uint32_t>(position)), to, coercion);
 }
 
+const Table& declarer_of(const Catalog& catalog, const Table& child, const ForeignKey& key) {
+  if (key.inherited_from == 0) return child;
+  const Table& above = *catalog.tables.at(child.partition_of);
+  const ForeignKey* source = find_heir(catalog, above, &Table::foreign_keys, key.inherited_from);
+  return source != nullptr ? declarer_of(catalog, above, *source) : child;
+}
+
 bool breaks_match_full(const ForeignKey& key, std::span<const Value> values) {
   return key.match_full && !std::ranges::all_of(values, &Value::is_null);
 }
@@ -50,11 +57,13 @@ Reference::Reference(Runtime& runtime, CatalogPtr catalog, const Table& child, c
       transaction_(runtime.transaction),
       child_(child),
       key_(key),
+      declarer_(declarer_of(*catalog, child, key)),
       parent_(*catalog->tables.at(key.parent)),
       parent_index_(referenced_index(parent_, key)),
       parent_columns_(parent_columns(parent_, key)),
+      parent_marks_(marked(parent_, parent_columns_)),
       key_order_(key.columns.size()),
-      parent_decoder_(parent_, marked(parent_, parent_columns_)),
+      parent_decoder_(parent_, parent_marks_),
       child_decoder_(child, marked(child, key.columns)),
       whole_child_(child),
       execution_(runtime),
@@ -138,7 +147,7 @@ bool Reference::child_matches(const txn::Row& row) {
 }
 
 void Reference::lock_other_table(QueuedEvent::Kind kind, KeyAction action) {
-  must(transaction_.lock_table(kind == QueuedEvent::kChildWritten ? parent_.oid : child_.oid,
+  must(transaction_.lock_table(kind == QueuedEvent::kChildWritten ? parent_.oid : declarer_.oid,
                                changes_children(action) ? txn::LockMode::kWrite : txn::LockMode::kLockRows));
 }
 
@@ -162,12 +171,28 @@ void Reference::handle(const QueuedEvent& event, KeyAction action, const txn::Sn
   release_large_buffers(found_);
 }
 
+const Index* Reference::locate_parent() {
+  if (!parent_.is_partitioned()) return &parent_index_;
+  ByteView key = wanted_;
+  for (const KeyPart& part : parent_index_.parts)
+    row_[part.column] = take_key(part.type, part.order, key, arena_);
+  EvalContext context{&runtime_, &arena_, row_.data()};
+  const Catalog& catalog = *execution_.catalog;
+  const Table* leaf = partition_map(catalog, parent_.oid).leaf_for(context, other_key_);
+  if (leaf == nullptr) return nullptr;
+  if (runtime_.mode.repeatable()) runtime_.require_unchanged(catalog, *leaf);
+  parent_decoder_.turn_to(*leaf, parent_marks_);
+  return find_heir(catalog, *leaf, &Table::indexes, parent_index_.oid);
+}
+
 bool Reference::find_parent(const txn::Snapshot& snapshot) {
+  const Index* index = locate_parent();
+  if (index == nullptr) return false;
   if (parent_index_.primary)
-    return must(transaction_.get(snapshot, parent_.tree, wanted_, found_, txn::Fetch::kKeys));
-  return must(transaction_.get(snapshot, parent_index_.tree, wanted_, entry_)) &&
-         must(transaction_.get(snapshot, parent_.tree, row_key_of(parent_index_, entry_), found_,
-                               parent_decoder_.fetch()));
+    return must(transaction_.get(snapshot, parent_decoder_.table().tree, wanted_, found_, txn::Fetch::kKeys));
+  return must(transaction_.get(snapshot, index->tree, wanted_, entry_)) &&
+         must(transaction_.get(snapshot, parent_decoder_.table().tree, row_key_of(parent_index_, entry_),
+                               found_, parent_decoder_.fetch()));
 }
 
 bool Reference::lock_parent(const txn::Snapshot& snapshot) {
@@ -181,7 +206,7 @@ bool Reference::lock_parent(const txn::Snapshot& snapshot) {
     }
     if (!doubtful && transaction_.wrote(found_.header)) return true;
     const txn::Outcome outcome =
-        must(transaction_.lock(snapshot, parent_.tree, found_, txn::RowLock::kKeyShare));
+        must(transaction_.lock(snapshot, parent_decoder_.table().tree, found_, txn::RowLock::kKeyShare));
     if (outcome != txn::Outcome::kChanged) return outcome == txn::Outcome::kDone;
   }
 }
@@ -250,10 +275,10 @@ void Reference::forbid_children(Values of_parent, KeyAction action, const txn::S
   });
 }
 
-TableWriter& Reference::writer_for(std::optional<TableWriter>& writer, Trigger::Flags operation,
-                                   std::span<const std::uint16_t> assigned) {
-  if (!writer) writer.emplace(execution_, child_, operation).limit_updates_to(marked(child_, assigned));
-  return *writer;
+TargetWriters& Reference::writers_for(std::optional<TargetWriters>& writers, Trigger::Flags operation,
+                                      std::span<const std::uint16_t> assigned) {
+  if (!writers) writers.emplace(execution_, declarer_, operation).limit_updates_to(marked(child_, assigned));
+  return *writers;
 }
 
 void Reference::require_seen_by_transaction(const txn::Row& row) {
@@ -273,10 +298,10 @@ bool Reference::change_children(const QueuedEvent& event, KeyAction action, Valu
       erased && !key_.cleared_on_delete.empty() ? key_.cleared_on_delete : key_.columns;
   const Trigger::Flags operation =
       erased && action == KeyAction::kCascade ? Trigger::kDelete : Trigger::kUpdate;
-  TableWriter& writer = writer_for(erased ? on_delete_ : on_update_, operation, columns);
-  const auto let_go = [&writer](Execution* execution) {
+  TargetWriters& writers = writers_for(erased ? on_delete_ : on_update_, operation, columns);
+  const auto let_go = [&writers](Execution* execution) {
     execution->snapshot = {};
-    writer.release_buffers();
+    writers.release_buffers();
   };
   const std::unique_ptr<Execution, decltype(let_go)> held(&execution_, let_go);
   execution_.snapshot = must(transaction_.latest_snapshot());
@@ -287,9 +312,11 @@ bool Reference::change_children(const QueuedEvent& event, KeyAction action, Valu
   const Override<const txn::Snapshot*> seen(runtime_.frame().callers_snapshot,
                                             runtime_.mode.repeatable() ? &own : &execution_.snapshot);
   bool all_changed = true;
-  writer.begin_statement();
+  writers.begin_statement();
   for_each_child(before, execution_.snapshot, [&](txn::Row& row) {
     if (runtime_.mode.repeatable()) require_seen_by_transaction(row);
+    writers.turn_to(child_.oid);
+    TableWriter& writer = writers.current().writer;
     txn::Outcome outcome{};
     do {
       whole_child_.decode(row, row_.data(), arena_);
@@ -297,11 +324,13 @@ bool Reference::change_children(const QueuedEvent& event, KeyAction action, Valu
                                               : update_child(row, writer, action, columns, after);
     } while (outcome == txn::Outcome::kChanged && child_matches(row));
     if (outcome == txn::Outcome::kOwnWrite) throw overtaken();
-    if (writer.fires_before_row(operation) &&
+    if (writers.current().writer.fires_before_row(Trigger::kInsert))
+      all_changed = false;  // It may have moved.
+    if (writer.fires_before_row(operation | Trigger::kDelete) &&
         (outcome != txn::Outcome::kDone || operation == Trigger::kUpdate))
       all_changed = false;
   });
-  writer.end_statement();
+  writers.end_statement();
   return all_changed;
 }
 
@@ -340,10 +369,53 @@ void Reference::verify_all(const txn::Snapshot& snapshot) {
     if (sorter.record().key == wanted_) continue;
     wanted_ = sorter.record().key;
     runtime_.check_interrupts();
-    if (must(transaction_.get(snapshot, parent_index_.tree, wanted_, found_, txn::Fetch::kKeys))) continue;
+    arena_.reset();
+    const Index* index = locate_parent();
+    if (index != nullptr && must(transaction_.get(snapshot, index->tree, wanted_, found_, txn::Fetch::kKeys)))
+      continue;
     Decoder in(sorter.record().payload);
     for (Value& value : taken_) value = unpack_value(in);
     throw orphan(taken_);
+  }
+}
+
+// So it is where both tables are divided by the same column of the key, as by the month.
+bool Reference::bounds_rule_out(const Table& partition) const {
+  const Catalog& catalog = *execution_.catalog;
+  const Table& divided = *catalog.tables.at(partition.partition_of);
+  if (partition.bound.is_default() || divided.partition_key.parts.size() != 1) return false;
+  return std::ranges::any_of(lineage_of(catalog, child_), [&](const Table* own) {
+    if (own->bound.is_default()) return false;
+    const PartitionMap& siblings = partition_map(catalog, own->partition_of);
+    const std::vector<KeyPart>& parts = siblings.table->partition_key.parts;
+    const std::size_t position = position_of(parts[0].column);
+    if (parts.size() != 1 || position == to_parent_.size() || to_parent_[position] ||
+        parent_columns_[position] != divided.partition_key.parts[0].column)
+      return false;
+    const auto is_own = [&](const PartitionMap::Span& span) {
+      return siblings.members[span.member].table == own;
+    };
+    return std::ranges::none_of(spans_of(divided, partition.bound), [&](const PartitionMap::Span& span) {
+      return std::ranges::any_of(siblings.overlapping(span.from, span.until), is_own);
+    });
+  });
+}
+
+void Reference::verify_none_under(const Table& partition, const txn::Snapshot& snapshot) {
+  if (bounds_rule_out(partition)) return;
+  txn::Cursor cursor =
+      transaction_.scan(snapshot, child_.tree, {}, Direction::kForward, child_decoder_.fetch());
+  cursor.expect_to_read_all();
+  while (const txn::Row* row = must(cursor.next())) {
+    const Values values = take_columns(*row, child_decoder_, key_.columns);
+    if (!encode_child(values, wanted_) || locate_parent() == nullptr ||
+        !is_at_or_under(*execution_.catalog, parent_decoder_.table(), partition.oid) ||
+        !find_parent(snapshot))
+      continue;
+    throw SqlError(kForeignKeyViolation, "removing partition \"{}\" violates foreign key constraint \"{}\"",
+                   partition.name, key_.name)
+        .with_detail(fmt::format("Key {}is still referenced from table \"{}\".",
+                                 describe(child_, key_.columns, values), child_.name));
   }
 }
 

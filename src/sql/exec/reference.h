@@ -1,7 +1,7 @@
 // A foreign key, bound to one version of the catalog: finds a child's parent and a parent's children.
 #pragma once
 
-#include "sql/exec/table_writer.h"
+#include "sql/exec/target_writers.h"
 
 namespace tideline::sql {
 
@@ -26,6 +26,9 @@ class Reference {
   void handle(const QueuedEvent& event, KeyAction action, const txn::Snapshot& snapshot);
   // Tests every row of the child. It locks none, so the key must already be in force for all writers.
   void verify_all(const txn::Snapshot& snapshot);
+  // Throws if a row of the child has its parent in or under this partition, which must be locked against row
+  // locks.
+  void verify_none_under(const Table& partition, const txn::Snapshot& snapshot);
 
  private:
   // Values come in the order of the foreign key's columns.
@@ -42,6 +45,10 @@ class Reference {
   Values take_columns(const txn::Row& row, const RowDecoder& decoder, std::span<const std::uint16_t> columns);
   bool child_matches(const txn::Row& row);
 
+  // Turns to the parent, or its leaf, that would have `wanted_`. Gives the index there, or null if there is
+  // no leaf.
+  const Index* locate_parent();
+  [[nodiscard]] bool bounds_rule_out(const Table& partition) const;
   bool find_parent(const txn::Snapshot& snapshot);
   bool lock_parent(const txn::Snapshot& snapshot);
   bool child_still_has(ByteView row_key, Values values, const txn::Snapshot& snapshot);
@@ -53,8 +60,8 @@ class Reference {
                        const txn::Snapshot& own);
   txn::Outcome update_child(txn::Row& row, TableWriter& writer, KeyAction action,
                             std::span<const std::uint16_t> columns, Values of_parent);
-  TableWriter& writer_for(std::optional<TableWriter>& writer, Trigger::Flags operation,
-                          std::span<const std::uint16_t> assigned);
+  TargetWriters& writers_for(std::optional<TargetWriters>& writers, Trigger::Flags operation,
+                             std::span<const std::uint16_t> assigned);
   void require_seen_by_transaction(const txn::Row& row);
 
   [[nodiscard]] std::string describe(const Table& table, std::span<const std::uint16_t> columns,
@@ -65,9 +72,11 @@ class Reference {
   txn::Transaction& transaction_;
   const Table& child_;
   const ForeignKey& key_;
+  const Table& declarer_;  // The child, or the partitioned table from which it has the key.
   const Table& parent_;
   const Index& parent_index_;
   std::vector<std::uint16_t> parent_columns_;
+  std::vector<bool> parent_marks_;
   std::vector<std::size_t> key_order_;  // For each part of the parent's index, the key's column.
   std::vector<ExprPtr> to_parent_;      // Casts of the child's values; null where they encode alike.
   std::vector<ExprPtr> to_child_;
@@ -78,8 +87,8 @@ class Reference {
   std::size_t child_index_parts_ = 0;
 
   Execution execution_;
-  std::optional<TableWriter> on_delete_;
-  std::optional<TableWriter> on_update_;
+  std::optional<TargetWriters> on_delete_;
+  std::optional<TargetWriters> on_update_;
 
   Bytes wanted_;  // The parent's key.
   Bytes other_key_;

@@ -14,8 +14,8 @@ struct Execution;
 // Valid during the call. Rows are arrays with a value for each column.
 struct RowChange {
   const Value* before = nullptr;  // Only the columns of mark_old_columns() are sure to be there.
-  const Value* after = nullptr;
-  ByteView key;  // That of the new row, if there is one.
+  const Value* after = nullptr;   // An erasure has one if the row moves to another partition.
+  ByteView key;                   // That of the new row, if there is one.
   enum class Kind : std::uint8_t { kInsert, kUpdate, kErase } kind;
   bool moved = false;           // An update has given it this key.
   bool written_before = false;  // An update has met this transaction's own version.

@@ -47,10 +47,11 @@ class RowLocks final : public Operator {
   bool lock_all() {
     arena_.reset();
     for (LockedTable& table : tables_) {
+      if (table.source.table->is_partitioned()) turn_to_leaf(table);
       txn::Row& row = plan_.scan != nullptr ? plan_.scan->row() : read_input_row(table);
       bool changed = false;
       txn::Outcome outcome{};
-      while ((outcome = lock(*table.source.table, row)) == txn::Outcome::kChanged) changed = true;
+      while ((outcome = lock(table.decoder.table(), row)) == txn::Outcome::kChanged) changed = true;
       if (outcome != txn::Outcome::kDone) return false;
       if (!changed) continue;
       if (input_values_.empty()) input_values_.assign(slots().from(0), slots().from(0) + slots().size());
@@ -59,9 +60,16 @@ class RowLocks final : public Operator {
     return true;
   }
 
+  void turn_to_leaf(LockedTable& table) {
+    const Catalog& catalog = *execution().catalog;
+    const Table& leaf = *catalog.tables.at(static_cast<Oid>(slots()[table.source.leaf_slot()].as_integer()));
+    if (runtime().mode.repeatable()) runtime().require_unchanged(catalog, leaf);
+    table.decoder.turn_to(leaf, table.source.wanted);
+  }
+
   txn::Row& read_input_row(LockedTable& table) {
     const ByteView key = slots()[table.source.key.value_or(0)].as_bytes();
-    read_seen_row(execution(), *table.source.table, key, table.decoder.fetch(), table.row);
+    read_seen_row(execution(), table.decoder.table(), key, table.decoder.fetch(), table.row);
     return table.row;
   }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/exec/table_writer.h"
+#include "sql/exec/target_writers.h"
 
 namespace tideline::sql {
 
@@ -14,22 +14,30 @@ struct ColumnAssignment {
 // The SET list of an UPDATE or a DO UPDATE.
 class RowUpdater {
  public:
-  RowUpdater(Slots& slots, Slot first, TableWriter& writer, std::size_t columns,
+  RowUpdater(Slots& slots, Slot first, TargetWriters& writers, std::size_t columns,
              std::vector<ColumnAssignment> assignments)
-      : slots_(slots), first_(first), writer_(writer), assignments_(std::move(assignments)), after_(columns) {
+      : slots_(slots),
+        first_(first),
+        writers_(writers),
+        assignments_(std::move(assignments)),
+        after_(columns) {
     std::vector<bool> assigned(columns);
     for (const ColumnAssignment& assignment : assignments_) assigned[assignment.column] = true;
-    writer_.limit_updates_to(assigned);
+    writers_.limit_updates_to(assigned);
   }
 
   // The slots hold `stored`; on success they hold the new row.
   txn::Outcome update(txn::Row& stored) {
     Value* before = evaluate();
-    const txn::Outcome outcome = writer_.update(stored, before, after_.data());
-    if (outcome == txn::Outcome::kDone) std::ranges::copy(after_, before);
+    const txn::Outcome outcome = writers_.current().writer.update(stored, before, after_.data());
+    if (outcome != txn::Outcome::kDone) return outcome;
+    std::ranges::copy(after_, before);
+    if (writers_.is_partitioned()) before[after_.size()] = Value::integer(writers_.current().table.oid);
     return outcome;
   }
-  void defer(const txn::Row& stored) { writer_.defer_update(stored, evaluate(), after_.data()); }
+  void defer(const txn::Row& stored) {
+    writers_.current().writer.defer_update(stored, evaluate(), after_.data());
+  }
   void release_buffers() noexcept { arena_.reset(); }
 
  private:
@@ -44,7 +52,7 @@ class RowUpdater {
 
   Slots& slots_;
   Slot first_;
-  TableWriter& writer_;
+  TargetWriters& writers_;
   std::vector<ColumnAssignment> assignments_;
   std::vector<Value> after_;
   Arena arena_{slots_.execution.memory()};

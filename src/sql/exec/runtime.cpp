@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/given_numbers.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/view.h"
 #include "sql/exec/execution.h"
 #include "sql/exec/statement_runner.h"
@@ -155,6 +156,8 @@ void Runtime::require_unchanged(const Catalog& seen, const Object& table) {
       !inherits_same_defaults(*seen.tables.at(table.oid), seen, latest)) {
     throw changed_definition(table);
   }
+  if (const Table* parent = seen.find_table(seen.tables.at(table.oid)->partition_of))
+    require_unchanged(seen, *parent);
 }
 
 void Runtime::require_not_replaced(const Catalog& seen, const Object& relation) {
@@ -173,7 +176,10 @@ void Runtime::require_not_replaced(const Catalog& seen, const Object& relation) 
 }
 
 void Runtime::require_rows_of_snapshot(const Table& table) const {
-  if (std::ranges::count(mode.newer_tables, table.tree) == 0) return;
+  const auto is_newer = [&](const Table* each) {
+    return std::ranges::count(mode.newer_tables, each->tree) > 0;
+  };
+  if (mode.newer_tables.empty() || std::ranges::none_of(tree_of(*shared_catalog(), table), is_newer)) return;
   throw SqlError(sqlstate::kSerializationFailure, "could not serialize access due to concurrent update")
       .with_detail(fmt::format(
           "This transaction has rewritten \"{}\" with rows that are newer than its snapshot.", table.name))
@@ -223,8 +229,12 @@ void Runtime::require(const Catalog& in, const Object& table, Privileges any_of)
   }
 }
 
-void Runtime::require_unused(const Table& table, std::string_view action) const {
-  if ((has_cursor_on && has_cursor_on(table.oid)) || (runner != nullptr && runner->is_using(table.oid))) {
+void Runtime::require_unused(const Table& table, std::string_view action) {
+  const auto is_used = [&](const Table* each) {
+    return (has_cursor_on && has_cursor_on(each->oid)) || (runner != nullptr && runner->is_using(each->oid));
+  };
+  if (table.partition_of == 0 ? is_used(&table)
+                              : std::ranges::any_of(lineage_of(*latest_catalog(), table), is_used)) {
     throw SqlError("55006", "cannot {} \"{}\" because it is being used by active queries in this session",
                    action, table.name);
   }

@@ -150,7 +150,7 @@ class Runtime final : public Environment {
   [[nodiscard]] bool may(const Catalog& in, const Object& object, Privileges any_of) const;
   void require(const Catalog& in, const Object& table, Privileges any_of) const;
   // Throws 55006 if the session has a cursor or queued events on it.
-  void require_unused(const Table& table, std::string_view action) const;
+  void require_unused(const Table& table, std::string_view action);
   void require_writable(std::string_view action) const;
   [[nodiscard]] bool is_read_only() const { return mode.read_only || reads_past(); }
   // Or will, from its first query on.

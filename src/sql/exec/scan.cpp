@@ -29,17 +29,16 @@ void release_large_buffers(txn::Row& row) {
 TableScan::TableScan(Slots& slots, const TableSlots& source, AccessPath path, ExprPtr filter)
     : Operator(slots),
       source_(source),
-      table_(*source.table),
       path_(std::move(path)),
       filter_(std::move(filter)),
-      decoder_(table_, source.wanted),
+      decoder_(*path_.table, source.wanted),
       secondary_(path_.is_secondary()),
       tree_(path_.tree()),
       row_fetch_(decoder_.fetch()),
       entry_fetch_(secondary_ ? txn::Fetch::kValues : row_fetch_),
       ranges_(slots, path_, [this](txn::KeyRange range) { return first_key(range); }) {
   if (!path_.searches.empty()) search_ = std::make_unique<InvertedSearch>(slots, path_);
-  if (path_.index_only) entry_decoder_.emplace(table_, *path_.index, source.wanted);
+  if (path_.index_only) entry_decoder_.emplace(table(), *path_.index, source.wanted);
 }
 
 OperatorPtr TableScan::copy(Copying& copying) const {
@@ -47,31 +46,61 @@ OperatorPtr TableScan::copy(Copying& copying) const {
   if (!is_shareable(filter_) || (!drives && !path_.all_values(is_shareable))) return nullptr;
   auto scan = std::make_unique<TableScan>(copying.slots, source_, path_, filter_);
   if (drives) copying.driver_copy = scan.get();
+  if (drives || !pruner_) return scan;
+  for (const AccessPath& key : pruner_->pruning().keys) {
+    if (!key.all_values(is_shareable)) return nullptr;
+  }
+  scan->read_partitions(pruner_->pruning());
   return scan;
 }
 
 void TableScan::open_cursor(txn::KeyRange range) {
   if (cursor_memory_.bytes() == 0) cursor_memory_.resize(kCursorBytes);
   cursor_ = execution().transaction().scan(execution().snapshot, tree_, range, path_.direction, entry_fetch_);
-  entries_read_ = 0;
 }
 
 bool TableScan::hands_over(ByteView next_key) {
-  return taker_ && !has_more_ranges_ && path_.direction == Direction::kForward &&
-         taker_(tree_, {next_key, ranges_.until()});
+  const bool taken = taker_ && !has_more_ranges_ && path_.direction == Direction::kForward &&
+                     taker_(tree_, {next_key, ranges_.until()});
+  if (taken) later_leaves_ = {};
+  return taken;
+}
+
+TreeId TableScan::tree_in(const Table& leaf) const {
+  return secondary_ ? leaf.indexes[path_.index - path_.table->indexes.data()].tree : leaf.tree;
+}
+
+void TableScan::turn_to(const Table& leaf) {
+  decoder_.turn_to(leaf, source_.wanted);
+  tree_ = tree_in(leaf);
+}
+
+bool TableScan::open_next_leaf() {
+  if (later_leaves_.empty()) return false;
+  tick();
+  turn_to(*later_leaves_.front());
+  later_leaves_ = later_leaves_.subspan(1);
+  open_table();
+  return true;
 }
 
 void TableScan::open() {
   keys_ahead_.clear();
-  next_ahead_ = 0;
+  next_ahead_ = entries_read_ = 0;
   met_versions_on_disk_ = false;
   key_pending_ = has_more_ranges_ = false;
   if (confined_) {
     open_cursor(*confined_);
     return cursor_->expect_to_read_all();
   }
-  if (search_) return search_->open();
   cursor_.reset();
+  if (!pruner_) return open_table();
+  later_leaves_ = pruner_->select(path_.table);
+  open_next_leaf();
+}
+
+void TableScan::open_table() {
+  if (search_) return search_->open(tree_, table().tree);
   ranges_.open();
   has_more_ranges_ = open_next_range() && !path_.has_one_range();
 }
@@ -128,7 +157,7 @@ void TableScan::read_entries_ahead() {
   }
   if (keys_ahead_.size() > 1)
     rows_ahead_ =
-        must(execution().transaction().get_many(execution().snapshot, table_.tree, keys_ahead_, row_fetch_));
+        must(execution().transaction().get_many(execution().snapshot, table().tree, keys_ahead_, row_fetch_));
 }
 
 bool TableScan::read_row_of_entry() {
@@ -140,7 +169,7 @@ bool TableScan::read_row_of_entry() {
     if (row_ != nullptr && row_->key == key) return true;
   } else {
     row_ = &fetched_;
-    if (must(execution().transaction().get(execution().snapshot, table_.tree, key, fetched_, row_fetch_)))
+    if (must(execution().transaction().get(execution().snapshot, table().tree, key, fetched_, row_fetch_)))
       return true;
   }
   throw damaged_index(*path_.index);
@@ -161,13 +190,16 @@ inline bool TableScan::read_row() {
 }
 
 bool TableScan::next() {
-  while (read_row()) {
-    tick();
-    if (!slots().passes(filter_)) continue;
-    if (source_.key) slots()[*source_.key] = Value::bytes(row_->key);
-    if (source_.version) slots()[*source_.version] = Value::bytes(bytes_of(row_->header));
-    return true;
-  }
+  do {
+    while (read_row()) {
+      tick();
+      if (path_.is_sample) slots()[source_.leaf_slot()] = Value::integer(table().oid);
+      if (!slots().passes(filter_)) continue;
+      if (source_.key) slots()[*source_.key] = Value::bytes(row_->key);
+      if (source_.version) slots()[*source_.version] = Value::bytes(bytes_of(row_->header));
+      return true;
+    }
+  } while (open_next_leaf());
   return false;
 }
 
@@ -177,6 +209,7 @@ void TableScan::close() noexcept {
   cursor_memory_.release();
   ranges_.close();
   if (search_) search_->close();
+  if (pruner_) pruner_->close();
   release_large_buffers(entry_);
   release_large_buffers(fetched_);
 }

@@ -7,6 +7,7 @@
 #include "sql/catalog/rows.h"
 #include "sql/exec/inverted_search.h"
 #include "sql/exec/key_ranges.h"
+#include "sql/exec/partition_pruner.h"
 
 namespace tideline::sql {
 
@@ -17,6 +18,9 @@ struct TableSlots {
   std::vector<bool> wanted;
   std::optional<Slot> key;  // Gets the row's key, for a statement that will write or lock the row.
   std::optional<Slot> version;
+
+  // Only a partitioned table has it. It gets the oid of each row's leaf.
+  [[nodiscard]] Slot leaf_slot() const { return first + static_cast<Slot>(table->columns.size()); }
 };
 
 class TableScan final : public Operator {
@@ -27,6 +31,18 @@ class TableScan final : public Operator {
   bool next() override;
   void close() noexcept override;
   [[nodiscard]] OperatorPtr copy(Copying& copying) const override;
+
+  // For a partitioned table. With the first, while planning, it reads those leaves that its path is a sample
+  // of, one after another. With the second it reads just this one, from the next open() on.
+  void read_partitions(Pruning pruning) {
+    pruner_ = std::make_unique<PartitionPruner>(slots(), std::move(pruning));
+  }
+  void turn_to(const Table& leaf);
+  // What a Taker must read as well: of each of these leaves, that tree from this key on.
+  [[nodiscard]] std::span<const Table* const> later_leaves() const { return later_leaves_; }
+  [[nodiscard]] TreeId tree_in(const Table& leaf) const;
+  [[nodiscard]] ByteView start_of_range() const { return ranges_.from(); }
+  [[nodiscard]] const Table& table() const { return decoder_.table(); }
 
   // Now and then during a long forward scan, asks whether another will read the rest. If so, it ends.
   using Taker = std::function<bool(TreeId tree, txn::KeyRange rest)>;
@@ -40,13 +56,17 @@ class TableScan final : public Operator {
     return cursor_ ? cursor_->met_versions_on_disk() : met_versions_on_disk_;
   }
 
-  [[nodiscard]] bool gives_one_row_at_most() const { return path_.whole_keys && path_.has_one_range(); }
+  [[nodiscard]] bool gives_one_row_at_most() const {
+    return path_.whole_keys && path_.has_one_range() && (!pruner_ || pruner_->pruning().leaves_one_at_most());
+  }
   [[nodiscard]] const AccessPath& path() const { return path_; }
   // The stored row behind the slots, unless the path is index-only.
   [[nodiscard]] txn::Row& row() const { return *row_; }
 
  private:
   std::optional<Bytes> first_key(txn::KeyRange range);
+  void open_table();
+  bool open_next_leaf();
   bool open_next_range();
   void open_cursor(txn::KeyRange range);
   bool hands_over(ByteView next_key);
@@ -57,7 +77,6 @@ class TableScan final : public Operator {
   void read_entries_ahead();
 
   TableSlots source_;
-  const Table& table_;
   AccessPath path_;
   ExprPtr filter_;
   RowDecoder decoder_;
@@ -66,6 +85,9 @@ class TableScan final : public Operator {
   TreeId tree_;
   txn::Fetch row_fetch_;
   txn::Fetch entry_fetch_;
+
+  std::unique_ptr<PartitionPruner> pruner_;
+  std::span<const Table* const> later_leaves_;
 
   Taker taker_;
   std::optional<txn::KeyRange> confined_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -47,7 +48,7 @@ SqlError overtaken() {
 
 void mark_columns_to_write(const Execution& execution, const Table& table, Trigger::Flags operation,
                            std::vector<bool>& columns) {
-  if (has_row_triggers(table, operation)) columns.assign(columns.size(), true);
+  if (table.is_partitioned() || has_row_triggers(table, operation)) columns.assign(columns.size(), true);
   for (const Index& index : table.secondary_indexes()) mark_indexed_columns(index, columns);
   for (const std::uint16_t column : RowNotes::old_columns(execution, table)) columns[column] = true;
   for (const auto& listener : listeners_of(execution, table)) listener->mark_old_columns(columns);
@@ -90,6 +91,12 @@ void TableWriter::limit_updates_to(std::vector<bool> assigned) {
     find_affected_indexes(changed);
   }
   for (const auto& listener : listeners_) listener->limit_updates_to(changed);
+
+  if (table_.partition_of == 0) return;
+  std::vector<bool> routing(changed.size());
+  for (const Table* table : lineage_of(*execution_.catalog, table_))
+    mark_indexed_columns(table->partition_key, routing);
+  may_leave_partition_ = !std::ranges::equal(routing, changed, std::not_fn(std::logical_and()));
 }
 
 void TableWriter::find_affected_indexes(const std::vector<bool>& changed) {
@@ -182,6 +189,22 @@ void TableWriter::prepare(const Value* row, Columns of_domains, bool with_key) {
   if (!with_key) return;
   key_.clear();
   append_row_key(transaction(), table_, row, key_);
+}
+
+void TableWriter::prepare_insertion(const Value* row) {
+  prepare(row, domain_columns_, true);
+  if (table_.partition_of != 0 && !is_within_bounds(row)) fail_bounds(row);
+}
+
+bool TableWriter::is_within_bounds(const Value* row) {
+  EvalContext context{&execution_.runtime(), &arena_, row};
+  return sql::is_within_bounds(*execution_.catalog, table_, context, old_key_);
+}
+
+void TableWriter::fail_bounds(const Value* row) const {
+  fail_row(
+      {sqlstate::kCheckViolation, "new row for relation \"{}\" violates partition constraint", table_.name},
+      row);
 }
 
 void TableWriter::build_entry(IndexEntry& entry, const Index& index, const Value* row, ByteView row_key) {
@@ -291,7 +314,7 @@ void TableWriter::insert_keyless_row() {
 }
 
 void TableWriter::insert(const Value* row) {
-  prepare(row, domain_columns_, true);
+  prepare_insertion(row);
   notes_.expect(action::kInsert, value_);
   insert_keyless_row();
   for (const Index& index : table_.indexes) {
@@ -313,7 +336,7 @@ bool TableWriter::insert_unless_taken(const Value* row, Arbiters arbiters, txn::
 // The arbiters come first, so that of two racing insertions of one row, the later is never taken for a
 // duplicate in another index.
 bool TableWriter::insert_unless_arbitrated(const Value* row, Arbiters arbiters, txn::Row& existing) {
-  prepare(row, domain_columns_, true);
+  prepare_insertion(row);
   notes_.expect(action::kInsert, value_);
   const txn::Savepoint before = transaction().savepoint();
   for (;; execution_.tick()) {
@@ -362,6 +385,11 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, Value* a
     if (outcome != txn::Outcome::kDone) return outcome;
   }
   regenerated_.fill(after);
+  if (may_leave_partition_ && !is_within_bounds(after)) [[unlikely]] {
+    if (!mover_) fail_bounds(after);
+    const txn::Outcome outcome = mover_(stored, before, after);
+    return outcome == txn::Outcome::kOwnWrite ? unless_overtaken(Trigger::kUpdate, outcome) : outcome;
+  }
   prepare(after, updated_domain_columns_, key_may_change_);
   require_no_new_children(execution_, table_);
   const bool moves = key_may_change_ && key_ != stored.key;
@@ -386,19 +414,20 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, Value* a
   return outcome;
 }
 
-txn::Outcome TableWriter::erase(txn::Row& stored, const Value* before) {
+txn::Outcome TableWriter::erase(txn::Row& stored, const Value* before, const Value* moved) {
   if (fires_before_row(Trigger::kDelete)) [[unlikely]] {
     const txn::Outcome outcome = lock_and_fire(Trigger::kDelete, stored, before, nullptr);
     if (outcome != txn::Outcome::kDone) return outcome;
   }
   require_no_new_children(execution_, table_);
-  const txn::Outcome outcome = must(transaction().erase(execution_.snapshot, table_.tree, stored));
+  const auto moved_to = moved != nullptr ? std::optional(txn::kAnotherTree) : std::nullopt;
+  const txn::Outcome outcome = must(transaction().erase(execution_.snapshot, table_.tree, stored, moved_to));
   if (outcome != txn::Outcome::kDone) return unless_overtaken(Trigger::kDelete, outcome);
   notes_.add({action::kDelete, stored.key}, before);
   arena_.reset();
   for (const Index& index : table_.secondary_indexes())
     for_each_change(index, {before, stored.key}, {}, [&] { replace_entry(index, stored.key); });
-  report([&] { return RowChange{.before = before, .key = stored.key, .kind = RowChange::Kind::kErase}; });
+  report([&] { return RowChange{before, moved, stored.key, RowChange::Kind::kErase}; });
   return outcome;
 }
 
@@ -437,7 +466,7 @@ bool TableWriter::can_defer_inserts() const {
 }
 
 bool TableWriter::can_defer_updates() const {
-  return !key_may_change_ && !has_row_triggers(table_, Trigger::kUpdate) &&
+  return !key_may_change_ && !may_leave_partition_ && !has_row_triggers(table_, Trigger::kUpdate) &&
          RowNotes::old_columns(execution_, table_).empty() &&
          std::ranges::none_of(updated_indexes_, &Index::unique) &&
          std::ranges::all_of(updated_indexes_, &Index::is_valid) &&
@@ -468,7 +497,7 @@ void TableWriter::defer_changes(const Index& index, KeyedRow before, KeyedRow af
 }
 
 void TableWriter::defer_insert(const Value* row) {
-  prepare(row, domain_columns_, true);
+  prepare_insertion(row);
   for (const Index& index : table_.secondary_indexes()) defer_changes(index, {}, {row, key_});
   deferred().rows.add(txn::BatchWrite::kInsert, key_, value_);
   report_insertion(row);

@@ -22,6 +22,10 @@ class TableWriter {
 
   // Tells update() that only a trigger changes other columns.
   void limit_updates_to(std::vector<bool> assigned);
+  // It takes over an update that leads out of this partition's bounds. Without one, that fails.
+  using Mover = std::function<txn::Outcome(txn::Row& stored, const Value* before, Value* after)>;
+  void move_rows_by(Mover mover) { mover_ = std::move(mover); }
+  [[nodiscard]] bool is_within_bounds(const Value* row);
   // For a row that it may yet update. As in PostgreSQL, it is enough that a key is assigned, whatever the
   // value.
   [[nodiscard]] txn::RowLock update_lock() const { return update_lock_; }
@@ -49,7 +53,8 @@ class TableWriter {
   bool insert_unless_taken(const Value* row, Arbiters arbiters, txn::Row& existing);
   // Triggers may change `after`. If one cancels the change, these two give kGone.
   txn::Outcome update(txn::Row& stored, const Value* before, Value* after);
-  txn::Outcome erase(txn::Row& stored, const Value* before);
+  // `moved` is what the row is to become in another partition.
+  txn::Outcome erase(txn::Row& stored, const Value* before, const Value* moved = nullptr);
 
   // The same, for a statement that writes many rows: they are only checked now, and written by flush().
   // That is not possible where a unique secondary index or a changed key decides the order of waits, nor
@@ -61,7 +66,7 @@ class TableWriter {
   void defer_insert(const Value* row);
   void defer_update(const txn::Row& stored, const Value* before, Value* after);
   void defer_erase(ByteView key, const txn::RowHeader& version, const Value* before);
-  [[nodiscard]] bool wants_flush() const { return deferred_->rows.full(); }
+  [[nodiscard]] bool wants_flush() const { return deferred_ && deferred_->rows.full(); }
   // Calls `redo` for each row that it cannot write plainly. For an update or an erasure, `redo` must
   // read the row again and start over; for an insertion it must call insert_deferred().
   void flush(const WriteBuffer::Fallback& redo);
@@ -105,6 +110,8 @@ class TableWriter {
   [[nodiscard]] txn::Outcome unless_overtaken(Trigger::Flags operation, txn::Outcome outcome) const;
   void check_domains(const Value* row, Columns of_domains);
   void prepare(const Value* row, Columns of_domains, bool with_key);
+  void prepare_insertion(const Value* row);
+  [[noreturn]] void fail_bounds(const Value* row) const;
   void validate(const Value* row, Columns of_domains);
   void build_entry(IndexEntry& entry, const Index& index, const Value* row, ByteView row_key);
   void build_old_entry(const Index& index, const Value* row, ByteView row_key);
@@ -140,6 +147,8 @@ class TableWriter {
   std::vector<const Index*> updated_indexes_;
   std::vector<std::uint16_t> assigned_keys_;  // Columns of unique secondary indexes.
   bool key_may_change_ = true;
+  bool may_leave_partition_ = table_.partition_of != 0;
+  Mover mover_;
   txn::RowLock update_lock_ = txn::RowLock::kUpdate;
   std::unique_ptr<TableTriggers> triggers_;  // Null without any.
   GeneratedValues generated_{execution_, table_};

@@ -5,6 +5,7 @@
 #include "sql/expr/settings_read.h"
 #include "sql/plan/effects.h"
 #include "sql/plan/implication.h"
+#include "sql/plan/partition_scan.h"
 #include "sql/plan/restrictions.h"
 #include "sql/plan/sizes.h"
 #include "sql/routine/session_reliance.h"
@@ -56,11 +57,11 @@ void set_size(PathChoice& choice, PathSize size) {
 
 class PathFinder {
  public:
-  PathFinder(const QueryScope& scope, const Relation& relation, const Conjuncts& conjuncts,
-             const WantedOrder& order, Precision precision)
+  PathFinder(const Table& table, const QueryScope& scope, const Relation& relation,
+             const Conjuncts& conjuncts, const WantedOrder& order, Precision precision)
       : scope_(scope),
         relation_(relation),
-        table_(*relation.table),
+        table_(table),
         conjuncts_(conjuncts),
         order_(order),
         precision_(precision),
@@ -188,7 +189,7 @@ class PathFinder {
       Conjuncts conjuncts = others;
       for (const ExprPtr& term : terms)
         conjuncts.push_back(&own.emplace_back(Conjunct{term, scope_.references(*term)}));
-      PathFinder finder(scope_, relation_, conjuncts, any_order,
+      PathFinder finder(table_, scope_, relation_, conjuncts, any_order,
                         precision_ == Precision::kBounds ? precision_ : Precision::kRows);
       finder.is_arm_ = true;
       PathChoice one = finder.best();
@@ -274,6 +275,7 @@ class PathFinder {
   // True if the last that it added gives one row at most.
   bool add_paths(const Index* index) {
     PathChoice choice{.path = {&table_, index}, .rest = conjuncts_};
+    choice.path.is_sample = relation_.table->is_partitioned();
     if (index == nullptr) return add(paths_, std::move(choice));
     if (!index->inverted) return extend(paths_, std::move(choice));
     add_search(std::move(choice));
@@ -345,7 +347,7 @@ class PathFinder {
 
   [[nodiscard]] bool holds_used_columns(const AccessPath& path) const {
     if (relation_.key) return false;
-    std::vector<bool> lacking = relation_.used;
+    std::vector<bool> lacking = relation_.table_slots().wanted;
     for (std::size_t i = 0; i < entry_parts(path); ++i) {
       const KeyPart& part = path.key_part(i);
       if (part.column != kNoColumn && key_is_lossless(part.type)) lacking[part.column] = false;
@@ -406,7 +408,14 @@ class PathFinder {
 
 PathChoice choose_path(const QueryScope& scope, const Relation& relation, const Conjuncts& conjuncts,
                        const WantedOrder& order, Precision precision) {
-  return PathFinder(scope, relation, conjuncts, order, precision).best();
+  if (relation.table->is_partitioned())
+    return choose_partition_paths(scope, relation, conjuncts, order, precision);
+  return choose_path_in(*relation.table, scope, relation, conjuncts, order, precision);
+}
+
+PathChoice choose_path_in(const Table& table, const QueryScope& scope, const Relation& relation,
+                          const Conjuncts& conjuncts, const WantedOrder& order, Precision precision) {
+  return PathFinder(table, scope, relation, conjuncts, order, precision).best();
 }
 
 double filtered_rows(double rows, const Conjuncts& conjuncts) {

@@ -115,7 +115,7 @@ PlannedStatement plan_copy_in(Planning planning, const PgQuery__CopyStmt& copy) 
   planning.use(table, txn::LockMode::kWrite, privilege::kInsert);
   auto query = std::make_unique<Query>(planning.execution);
   Slots& slots = query->slots;
-  const Slot row = slots.add(table.columns.size());
+  const Slot row = slots.add(table.columns.size() + 1);  // And TableSlots::leaf_slot().
   InsertPlan insert{&table, row, row, {}, {}};
   for (const Column& column : table.columns) insert.values.push_back(default_of(column));
 
@@ -140,6 +140,10 @@ QueryPtr plan_copied_rows(Planning planning, const PgQuery__CopyStmt& copy) {
     return std::move(planned.query);
   }
   const Table& table = find_table(planning.execution.runtime(), *planning.execution.catalog, *copy.relation);
+  if (table.is_partitioned()) {
+    throw SqlError(sqlstate::kWrongObjectType, "cannot copy from partitioned table \"{}\"", table.name)
+        .with_hint("Try the COPY (SELECT ...) TO variant.");
+  }
   planning.use(table, txn::LockMode::kRead, privilege::kSelect);
   QueryScope scope(planning, nullptr);
   Relation& relation = scope.add_table(table, table.name);

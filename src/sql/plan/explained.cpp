@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/expr/function.h"
 #include "sql/types/text.h"
 
@@ -105,7 +106,7 @@ std::string describe(const QueryScope& scope, std::span<const SortKey> keys) {
 
 void describe_scan(const QueryScope& scope, const Relation& relation, const AccessPath& path,
                    PlanNode& node) {
-  node.relation = path.table->name;
+  node.relation = relation.table->name;
   if (relation.name != node.relation) node.alias = relation.name;
   node.type = "Seq Scan";
   if (!path.is_secondary() && path.parts.empty() && !path.has_bounds() &&
@@ -114,6 +115,10 @@ void describe_scan(const QueryScope& scope, const Relation& relation, const Acce
   node.type = path.index_only ? "Index Only Scan" : "Index Scan";
   if (path.direction == Direction::kBackward) node.type += " Backward";
   node.index = path.index->name;
+  for (const Index& index : relation.table->indexes) {
+    if (find_heir(*scope.planning.execution.catalog, *path.table, &Table::indexes, index.oid) == path.index)
+      node.index = index.name;
+  }
 
   std::vector<std::string> terms;
   const auto add = [&](std::size_t number, std::string_view test, const ExprPtr& value) {

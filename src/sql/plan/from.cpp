@@ -17,10 +17,10 @@ void apply_alias(Relation& relation, const PgQuery__Alias* alias) {
   if (alias == nullptr) return;
   if (std::exchange(relation.name, alias->aliasname) != alias->aliasname) relation.schema = 0;
   const std::vector<std::string> names = strings_of(NODES(*alias, colnames));
-  if (names.size() > relation.columns.size()) {
+  if (names.size() > relation.visible_columns()) {
     throw SqlError(sqlstate::kInvalidColumnReference,
                    "table \"{}\" has {} columns available but {} columns specified", relation.name,
-                   relation.columns.size(), names.size());
+                   relation.visible_columns(), names.size());
   }
   for (std::size_t i = 0; i < names.size(); ++i) relation.columns[i].name = names[i];
 }
@@ -116,11 +116,13 @@ class FromBinder {
     if (const BoundView* view = scope_.planning.view) {
       const Mention& mention = *view->relations.at(name.location);
       Relation& relation = add_stored(mention.oid);
+      relation.without_partitions = name.inh == 0;
       name_as_mentioned(relation, mention, catalog);
       return relation;
     }
     const Oid oid = resolve(name);
     Relation& relation = add_stored(oid);
+    relation.without_partitions = name.inh == 0;
     apply_alias(relation, name.alias);
     relation.renames_stored_columns = name.alias != nullptr && name.alias->n_colnames > 0;
     if (ViewRecorder* recorder = scope_.planning.view_recorder)

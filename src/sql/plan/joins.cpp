@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "sql/exec/join.h"
+#include "sql/exec/merge_scan.h"
 #include "sql/exec/window.h"
 #include "sql/plan/conditions.h"
 #include "sql/plan/effects.h"
 #include "sql/plan/explained.h"
 #include "sql/plan/join_order.h"
+#include "sql/plan/partition_scan.h"
 #include "sql/plan/sizes.h"
 
 namespace tideline::sql {
@@ -163,7 +165,7 @@ class JoinBuilder {
   }
 
   void add_known_row(const AccessPath& path) {
-    if (path.index == nullptr || !path.whole_keys) return;
+    if (path.index == nullptr || !path.whole_keys || path.is_sample) return;
     Execution::KnownRow row{path.table, path.index, {}};
     for (const auto& [kind, value] : path.parts) {
       if (kind != AccessPath::Part::kEqual || !Execution::KnownRow::can_hold(*value)) return;
@@ -172,27 +174,62 @@ class JoinBuilder {
     slots_.execution.known_rows.push_back(std::move(row));
   }
 
+  [[nodiscard]] ExprPtr filter_after(const PathChoice& choice) const {
+    std::vector<ExprPtr> filter;
+    split_and(all_of(choice.rest), filter);
+    for (ExprPtr& term : filter)
+      term = choice.estimate.cost > kLongScanCost ? for_many_rows(scope_, term) : term;
+    return all_of(std::move(filter));
+  }
+
+  OperatorPtr build_table(const Relation& relation, PathChoice choice, const Pruning* pruning = nullptr) {
+    if (choice.arms.empty()) {
+      add_known_row(choice.path);
+      const ExprPtr filter = filter_after(choice);
+      return build_scan(relation, std::move(choice.path), filter, choice.estimate, pruning);
+    }
+    std::vector<OperatorPtr> scans;
+    scans.reserve(choice.arms.size());
+    const auto arms = static_cast<double>(choice.arms.size());
+    for (auto& [path, filter] : choice.arms)
+      scans.push_back(build_scan(relation, std::move(path), filter,
+                                 {choice.estimate.cost / arms, choice.estimate.rows / arms}, pruning));
+    scan_ = nullptr;
+    return explained(make_append(slots_, std::move(scans)), "Append");
+  }
+
+  OperatorPtr build_partitions(const Relation& relation, const PartitionPaths& paths,
+                               const Estimate& estimate) {
+    std::vector<OperatorPtr> scans;
+    if (paths.merged_by.empty()) {
+      for (const PathChoice& sample : paths.samples)
+        scans.push_back(build_table(relation, sample, &paths.pruning));
+    } else {
+      MergePlan merge{relation.table_slots(), paths.pruning, {}, paths.merged_by};
+      for (const PathChoice& sample : paths.samples)
+        merge.paths.emplace_back(sample.path, filter_after(sample));
+      scans.push_back(make_merge_scan(slots_, std::move(merge)));
+    }
+    if (scans.size() > 1) scan_ = nullptr;
+    OperatorPtr all = scans.size() == 1 ? std::move(scans[0]) : make_append(slots_, std::move(scans));
+    return explained(std::move(all), [&](PlanNode& node) {
+      if (!paths.merged_by.empty()) {
+        describe_scan(scope_, relation, paths.samples[0].path, node);
+        node.add("Filter", describe(scope_, all_of(paths.samples[0].rest)));
+        node.add("Sort Key", describe(scope_, paths.merged_by));
+      }
+      node.type = paths.merged_by.empty() ? "Append" : "Merge Append";
+      node.estimate = estimate;
+      node.add("Partitions", describe_leaves(paths));
+    });
+  }
+
   OperatorPtr build_source(Relation& relation, const Conjuncts& conjuncts, PathChoice choice,
                            const WantedOrder& order) {
     scan_ = nullptr;
-    if (relation.table != nullptr && choice.arms.empty()) {
-      add_known_row(choice.path);
-      std::vector<ExprPtr> filter;
-      split_and(all_of(choice.rest), filter);
-      for (ExprPtr& term : filter)
-        term = choice.estimate.cost > kLongScanCost ? for_many_rows(scope_, term) : term;
-      return build_scan(relation, std::move(choice.path), all_of(std::move(filter)), choice.estimate);
-    }
-    if (relation.table != nullptr) {
-      std::vector<OperatorPtr> scans;
-      scans.reserve(choice.arms.size());
-      const auto arms = static_cast<double>(choice.arms.size());
-      for (auto& [path, filter] : choice.arms)
-        scans.push_back(build_scan(relation, std::move(path), filter,
-                                   {choice.estimate.cost / arms, choice.estimate.rows / arms}));
-      scan_ = nullptr;
-      return explained(make_append(slots_, std::move(scans)), "Append");
-    }
+    if (choice.partitions) return build_partitions(relation, *choice.partitions, choice.estimate);
+    if (relation.table != nullptr) return build_table(relation, std::move(choice));
+
     Conjuncts left = conjuncts;
     std::erase_if(left, [&](const Conjunct* conjunct) { return order_.is_taken_over(relation, *conjunct); });
     Conjuncts shared;
@@ -255,8 +292,9 @@ class JoinBuilder {
   }
 
   OperatorPtr build_scan(const Relation& relation, AccessPath path, const ExprPtr& filter,
-                         const Estimate& estimate) {
+                         const Estimate& estimate, const Pruning* pruning) {
     auto scan = std::make_unique<TableScan>(slots_, relation.table_slots(), std::move(path), filter);
+    if (pruning != nullptr) scan->read_partitions(*pruning);
     scan_ = scan.get();
     return explained(std::move(scan), [&](PlanNode& node) {
       describe_scan(scope_, relation, scan_->path(), node);

@@ -61,8 +61,7 @@ std::span<const ExprPtr> enum_operands(const Expr& node) {
 void Names::add(Relation& relation) {
   relations.push_back(&relation);
   columns.reserve(columns.size() + relation.columns.size());
-  const std::size_t hidden = relation.is_system_view ? 1 : 0;  // tableoid
-  for (std::size_t i = 0; i + hidden < relation.columns.size(); ++i) columns.push_back({&relation, i, {}});
+  for (std::size_t i = 0; i < relation.visible_columns(); ++i) columns.push_back({&relation, i, {}});
 }
 
 void Names::add(const Names& other) {
@@ -115,6 +114,7 @@ Relation& QueryScope::add_table(const Table& table, std::string name) {
          static_cast<std::int16_t>(table.number_of(static_cast<std::uint16_t>(columns.size())) + 1),
          column.domain});
   }
+  if (table.is_partitioned()) columns.push_back({"tableoid", TypeId::kOid});
   Relation& relation = add_relation(std::move(name), std::move(columns));
   if (relation.name == table.name) relation.schema = table.schema;
   relation.table = &table;
@@ -399,7 +399,7 @@ ExprPtr QueryScope::column(std::span<const std::string_view> parts, int location
     }
   }
   if (!qualifier.empty()) throw missing_relation(qualifier.back(), location);
-  if (name == "tableoid" && names.relations.size() == 1 && names.relations[0]->is_system_view)
+  if (name == "tableoid" && names.relations.size() == 1 && names.relations[0]->has_tableoid())
     return reference({names.relations[0], names.relations[0]->columns.size() - 1, {}}, location);
   levels_up = 0;
   for (const QueryScope* scope = this; scope != nullptr; scope = scope->parent_, ++levels_up) {
@@ -421,7 +421,7 @@ ExprPtr QueryScope::column(std::span<const std::string_view> parts, int location
 // An outer join fills the columns of a missing row with NULLs, so only one that has none of its own can tell.
 ExprPtr QueryScope::row_exists(Relation& relation, std::uint16_t levels_up, int location) {
   if (!relation.nullable) return nullptr;
-  for (std::size_t i = 0; relation.table != nullptr && i < relation.columns.size(); ++i) {
+  for (std::size_t i = 0; relation.table != nullptr && i < relation.visible_columns(); ++i) {
     if (!relation.table->columns[i].not_null) continue;
     return finish({.kind = ExprKind::kIsNotNull,
                    .type = TypeId::kBool,
@@ -454,7 +454,7 @@ std::optional<RowFields> QueryScope::whole_row(const PgQuery__ColumnRef& name) {
       throw unsupported("in a view, the whole row of a table or a view", name.location);
     RowFields row{.exists = row_exists(*relation, levels_up, name.location)};
     row.type = relation->table != nullptr ? row_type_of(relation->table->oid) : relation->row_type;
-    for (std::size_t i = 0; i < relation->columns.size(); ++i)
+    for (std::size_t i = 0; i < relation->visible_columns(); ++i)
       row.fields.emplace_back(relation->columns[i].name,
                               reference({relation, i, {}}, levels_up, name.location));
     return row;
@@ -603,7 +603,8 @@ SlotList QueryScope::used_slots(RelationSet set) const {
   for (const Relation& relation : relations) {
     if ((relation.bit & set) == 0) continue;
     for (Slot i = 0; i < relation.used.size(); ++i) {
-      if (relation.used[i]) used.push_back(relation.first + i);
+      if (relation.used[i] || (relation.key && i == relation.visible_columns()))
+        used.push_back(relation.first + i);
     }
     if (relation.key) used.push_back(*relation.key);
   }

@@ -37,9 +37,10 @@ struct Relation {
 
   // Either a table,
   const Table* table = nullptr;
-  std::optional<Slot> key;   // Set when its rows will be written or locked.
-  std::optional<Slot> xmax;  // For the RETURNING of an INSERT: see InsertPlan.
-                             // or a query,
+  std::optional<Slot> key;          // Set when its rows will be written or locked.
+  std::optional<Slot> xmax;         // For the RETURNING of an INSERT: see InsertPlan.
+  bool without_partitions = false;  // ONLY.
+  // or a query,
   std::unique_ptr<Derived> derived;
   // or anything else.
   OperatorPtr source;
@@ -60,7 +61,16 @@ struct Relation {
   int location = -1;            // Of its name, in the text of a new view.
   bool is_system_view = false;  // It has only some of the columns that PostgreSQL's has.
 
-  [[nodiscard]] TableSlots table_slots() const { return {table, first, used, key}; }
+  // It is then the last column, and `*` leaves it out.
+  [[nodiscard]] bool has_tableoid() const {
+    return is_system_view || (table != nullptr && table->is_partitioned());
+  }
+  [[nodiscard]] std::size_t visible_columns() const { return columns.size() - (has_tableoid() ? 1 : 0); }
+  [[nodiscard]] TableSlots table_slots() const {
+    TableSlots slots{table, first, used, key};
+    slots.wanted.resize(table->columns.size());
+    return slots;
+  }
 };
 
 struct VisibleColumn {

@@ -105,6 +105,31 @@ double Sizes::table_rows(const Table& table) {
   return entry->second == kUnknown ? kAssumedTableRows : entry->second;
 }
 
+std::optional<std::vector<const Table*>> Sizes::leaves_for_now(const Pruning& pruning) {
+  std::optional<std::vector<const Table*>> leaves;
+  for (const AccessPath& key : pruning.keys) {
+    if (!key.all_values([this](const ExprPtr& value) { return is_known(value); })) return leaves;
+  }
+  attempt([&] {
+    PartitionPruner pruner(slots_, pruning);
+    const auto selected = pruner.select();
+    leaves.emplace(selected.begin(), selected.end());
+    return 0;
+  });
+  return leaves;
+}
+
+const Table* Sizes::large_one_of(std::span<const Table* const> leaves) const {
+  constexpr std::size_t kMostCounted = 32;
+  const Table* largest = leaves[0];
+  double most = 0;
+  for (std::size_t i = 0; leaves.size() > 1 && i < leaves.size(); i += 1 + leaves.size() / kMostCounted) {
+    const double rows = count(leaves[i]->tree, {});
+    if (rows > most) std::tie(largest, most) = std::pair(leaves[i], rows);
+  }
+  return largest;
+}
+
 double Sizes::length_of(const ExprPtr& list, double otherwise) {
   const bool is_call = list->kind == ExprKind::kSetCall;
   if (list->kind == ExprKind::kArray) return static_cast<double>(list->args.size());
@@ -236,7 +261,10 @@ PathSize Sizes::known_path_size(const AccessPath& path, double indifferent_below
 }
 
 PathSize Sizes::path_size(const AccessPath& path, double indifferent_below) {
-  const auto known = [this](const ExprPtr& value) { return is_known(value); };
+  // Parameters may point to another leaf than the sample each time.
+  const auto known = [&](const ExprPtr& value) {
+    return !(path.is_sample && contains(*value, ExprKind::kParameter)) && is_known(value);
+  };
   const auto skipped = std::ranges::find(path.parts, AccessPath::Part::kEach, &AccessPath::Part::kind);
   if (skipped == path.parts.end() && !path.whole_keys && path.all_values(known))
     return known_path_size(path, indifferent_below);

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "sql/exec/key_ranges.h"
+#include "sql/exec/partition_pruner.h"
 
 namespace tideline::sql {
 
@@ -19,6 +20,9 @@ class Sizes final : public Assumptions {
   static Sizes& of(Execution& execution);
 
   [[nodiscard]] double table_rows(const Table& table);
+  // These two are no assumptions. The first gives nothing if the values cannot be known yet.
+  [[nodiscard]] std::optional<std::vector<const Table*>> leaves_for_now(const Pruning& pruning);
+  [[nodiscard]] const Table* large_one_of(std::span<const Table* const> leaves) const;
   // Changes below `indifferent_below` entries will not lead to a new plan.
   [[nodiscard]] PathSize path_size(const AccessPath& path, double indifferent_below = 0);
   // How many ranges the lists of a path make.

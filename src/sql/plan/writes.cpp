@@ -40,6 +40,7 @@ class WritePlanner {
         target(scope.add_table(table, statement.relation->alias != nullptr
                                           ? statement.relation->alias->aliasname
                                           : table.name)) {
+    target.without_partitions = statement.relation->inh == 0;
     planning.execution.write_action = action;
     planning.use(table, txn::LockMode::kWrite, needed);
   }
@@ -244,7 +245,8 @@ class InsertPlanner {
         break;
       row.values.push_back(found->second);
     }
-    if (index.is_valid() && !index.inverted && !row.values.empty() && !index.predicate)
+    if (index.is_valid() && !index.inverted && !row.values.empty() && !table.is_partitioned() &&
+        !index.predicate)
       scope_.planning.execution.known_rows.push_back(std::move(row));
   }
 
@@ -424,7 +426,7 @@ class InsertPlanner {
           .at(clause.location);
     }
     if (clause.infer != nullptr) write_.require(privilege::kSelect);
-    ConflictAction action{find_arbiters(clause.infer), updates, {}, {}};
+    ConflictAction action{find_arbiters(clause.infer), updates, {}, {}, clause.infer == nullptr};
     if (!updates) return action;
 
     write_.require(privilege::kUpdate);

@@ -147,11 +147,11 @@ std::string index_definition(const Table& table, const Index& index, Spelling sp
     if (part.order.nulls_first != part.order.descending)
       keys += part.order.nulls_first ? " NULLS FIRST" : " NULLS LAST";
   }
-  return fmt::format("CREATE {}INDEX {} ON {} USING {} ({}){}{}{}", index.unique ? "UNIQUE " : "",
-                     quote_identifier(index.name), table_name(table, spelling),
-                     index.inverted ? "gin" : "btree", keys, included_clause(table, index),
-                     nulls_clause(index),
-                     index.predicate ? " WHERE " + expression_text(index.predicate, &table, spelling) : "");
+  return fmt::format(
+      "CREATE {}INDEX {} ON {} USING {} ({}){}{}{}", index.unique ? "UNIQUE " : "",
+      quote_identifier(index.name), (table.is_partitioned() ? "ONLY " : "") + table_name(table, spelling),
+      index.inverted ? "gin" : "btree", keys, included_clause(table, index), nulls_clause(index),
+      index.predicate ? " WHERE " + expression_text(index.predicate, &table, spelling) : "");
 }
 
 Value access_list(const Catalog& catalog, char kind, Oid owner, const std::map<Oid, Privileges>& grants,

@@ -71,11 +71,18 @@ class Dependencies {
     const Address self{kPgClassOid, relation.oid};
     if (relation.index != nullptr) {
       const Oid constraint = relation.index->constraint_oid;
+      if (const ListedRelation* above = relation_with_oid(catalog_, relation.index->inherited_from)) {
+        add(self, {kPgClassOid, above->oid}, 'P');
+        if (above->index->constraint_oid != 0)
+          add({kPgConstraintOid, constraint}, {kPgConstraintOid, above->index->constraint_oid}, 'P');
+      }
       return constraint != 0 ? add(self, {kPgConstraintOid, constraint}, 'i')
                              : add(self, {kPgClassOid, relation.table->oid}, 'a');
     }
     if (relation.object == nullptr) return;
     add(self, {kPgNamespaceOid, relation.schema});
+    if (relation.table != nullptr && relation.table->partition_of != 0)
+      add(self, {kPgClassOid, relation.table->partition_of}, 'a');
     for (const Attribute& attribute : relation.attributes) {
       const Address column{kPgClassOid, relation.oid, attribute.number};
       if (attribute.type_oid() >= kFirstUserOid) add(column, {kPgTypeOid, attribute.type_oid()});

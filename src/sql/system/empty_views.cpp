@@ -13,8 +13,6 @@ struct EmptyView {
 };
 
 constexpr auto kEmptyViews = std::to_array<EmptyView>({
-    {2611, "pg_inherits", "oid: inhrelid inhparent int4: inhseqno bool: inhdetachpending"},
-    {3350, "pg_partitioned_table", "oid: partrelid char: partstrat _oid: partclass"},
     {3256, "pg_policy",
      "oid: oid polrelid name: polname char: polcmd bool: polpermissive _oid: polroles text: polqual "
      "polwithcheck"},

@@ -5,6 +5,7 @@
 #include "sql/expr/function.h"
 #include "sql/parser/keywords.h"
 #include "sql/system/definitions.h"
+#include "sql/system/partition_views.h"
 #include "sql/system/publication_views.h"
 #include "sql/system/trigger_views.h"
 #include "sql/types/array.h"
@@ -36,6 +37,8 @@ Value format_type(const Call& call) {
 // The views give the text of a stored expression, or a list of them, which finds each again within its table.
 Value expression(const Call& call) {
   const Table* table = catalog_of(call).find_table(call.oid(1));
+  if (table != nullptr && call.text(0) == kPartitionBound)
+    return call.keep(bound_definition(catalog_of(call), *table, call.environment()));
   std::vector<const StoredExpr*> stored =
       table != nullptr ? expressions_of(*table) : expressions_of_domains(catalog_of(call));
   std::ranges::sort(stored, std::greater(), [](const StoredExpr* expr) { return expr->text.size(); });
@@ -250,13 +253,11 @@ void add_catalog_functions(FunctionTable& table) {
                     {.name = "option_value", .result = kText, .open = option_parts}});
   add_publication_functions(table);
   add_trigger_functions(table);
+  add_partition_functions(table);
 
-  // There are no extended statistics or partitions, and no comments on shared objects.
+  // There are no extended statistics, and no comments on shared objects.
   table.add("pg_get_statisticsobjdef_columns", {kOid}, kText, nothing).stable();
   table.add("shobj_description", {kOid, kName}, kText, nothing).stable();
-  table.add("pg_partition_ancestors", {kRegclass}, kRegclass).stable().open = [](const Call& /*call*/) {
-    return empty_set();
-  };
 }
 
 }  // namespace tideline::sql

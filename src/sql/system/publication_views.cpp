@@ -1,5 +1,6 @@
 #include "sql/system/publication_views.h"
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/publications.h"
 #include "sql/expr/function.h"
 #include "sql/system/view_builder.h"
@@ -26,7 +27,8 @@ struct Share {
 
 void add_shares(const Catalog& catalog, const Publication& publication, std::vector<Share>& shares) {
   for (const auto& [oid, table] : catalog.tables) {
-    if (auto share = publication.share_of(*table)) shares.push_back({publication, *table, *std::move(share)});
+    const auto outlet = publication.outlet_of(catalog, *table);
+    if (outlet && outlet->first->oid == oid) shares.push_back({publication, *table, outlet->second});
   }
 }
 
@@ -146,7 +148,16 @@ std::unique_ptr<ValueSet> publication_tables_column(const Call& call) {
     return column == "attrs" ? share.attribute_numbers() : share.filter();
   };
   ArrayBuilder values;
-  for (const Share& share : shares) values.add(value_of(share).get());
+  // A partition goes out under the name of the highest parent that any of them has.
+  std::set<Oid> published;
+  for (const Share& share : shares) published.insert(share.table.oid);
+  for (const Share& share : shares) {
+    const auto has_published_parent = [&](const Table* table) {
+      return published.contains(table->partition_of);
+    };
+    if (std::ranges::none_of(lineage_of(catalog, share.table), has_published_parent))
+      values.add(value_of(share).get());
+  }
   return set_of_elements(values.finish(call.arena()));
 }
 

@@ -1,5 +1,6 @@
 // The views of tables, columns, indexes, constraints and sequences.
 #include "sql/plan/view_text.h"
+#include "sql/system/partition_views.h"
 #include "sql/system/view_builder.h"
 
 namespace tideline::sql {
@@ -26,17 +27,37 @@ bool has_triggers(Relation r) {
          !(r->table->triggers.empty() && r->table->foreign_keys.empty() && r->table->children.empty());
 }
 
+char kind_of(Relation r) {
+  if (!is_partitioned(*r)) return r->kind;
+  return r->kind == 'r' ? 'p' : 'I';
+}
+
+// The constraint of its table's parent from which it stems, or 0. A check only counts as inherited.
+Oid parent_constraint(const ListedConstraint* r, const Reader& reader) {
+  if (r->key != nullptr) return r->key->inherited_from;
+  const Relation above =
+      r->index != nullptr ? relation_with_oid(reader.catalog, r->index->inherited_from) : nullptr;
+  return above != nullptr ? above->index->constraint_oid : 0;
+}
+
+bool is_inherited(const ListedConstraint* r, const Reader& reader) {
+  const Table* parent = r->table != nullptr ? reader.catalog.find_table(r->table->partition_of) : nullptr;
+  if (parent == nullptr) return false;
+  if (r->kind == 'n') return parent->columns.at(r->columns[0]).not_null;
+  return (r->check != nullptr ? r->check->inherited_from : parent_constraint(r, reader)) != 0;
+}
+
 SystemView pg_class() {
   return ViewBuilder<Relation>(kPgClassOid, "pg_class", relations_of_kind<'r', 'i', 'S', 'v', 'c'>)
       .column("oid", kOid, &ListedRelation::oid)
       .column("relname", kName, &ListedRelation::name)
       .column("relnamespace", kOid, &ListedRelation::schema)
       .column("relowner", kOid, &ListedRelation::owner)
-      .column("relkind", kChar, &ListedRelation::kind)
+      .column("relkind", kChar, kind_of)
       .column("relam", kOid,
               [](Relation r) {
                 if (r->index != nullptr && r->index->inverted) return kGinMethodOid;
-                return r->kind == 'i' ? kBtreeMethodOid : (r->kind == 'r' ? kHeapMethodOid : 0);
+                return r->kind == 'i' ? kBtreeMethodOid : (kind_of(r) == 'r' ? kHeapMethodOid : 0);
               })
       .column("relhasindex", kBool, has_indexes)
       .column("relhastriggers", kBool, has_triggers)
@@ -56,11 +77,14 @@ SystemView pg_class() {
       .column("reltype", kOid,
               [](Relation r) { return r->has_row_type() ? static_cast<Oid>(row_type_of(r->oid)) : 0; })
       .columns({"reloftype", "reltablespace", "reltoastrelid", "relfrozenxid", "relminmxid"}, kOid, 0)
-      .columns({"relisshared", "relhassubclass", "relrowsecurity", "relforcerowsecurity", "relispartition"},
-               kBool, false)
+      .columns({"relisshared", "relrowsecurity", "relforcerowsecurity"}, kBool, false)
+      .column("relhassubclass", kBool,
+              [](Relation r, const Reader& reader) { return !partitions_of(reader.catalog, *r).empty(); })
+      .column("relispartition", kBool, [](Relation r) { return parent_of(*r) != 0; })
       .column("relispopulated", kBool, true)
       .column("reloptions", array_of(kText), Value())
-      .column("relpartbound", kText, Value())
+      .column("relpartbound", kText,
+              [](Relation r) { return only_if(r->kind == 'r' && parent_of(*r) != 0, kPartitionBound); })
       .build();
 }
 
@@ -74,6 +98,7 @@ Oid type_oid_of(const RelationAttribute& r, const Reader& reader) {
 
 SystemView pg_attribute() {
   using R = const RelationAttribute&;
+  const auto inherited = [](R r) { return r.relation.kind == 'r' && parent_of(r.relation) != 0; };
   const auto dropped = [](R r) { return r.attribute.type.id == kUnknown; };
   return ViewBuilder<RelationAttribute>(1249, "pg_attribute", all_attributes)
       .column("attrelid", kOid, [](R r) { return r.relation.oid; })
@@ -102,8 +127,8 @@ SystemView pg_attribute() {
       .column("attalign", kChar, 'c')
       .column("attgenerated", kChar, [](R r) { return r.attribute.is_generated() ? 's' : '\0'; })
       .column("attcompression", kChar, '\0')
-      .column("attislocal", kBool, true)
-      .column("attinhcount", kInt2, 0)
+      .column("attislocal", kBool, std::not_fn(inherited))
+      .column("attinhcount", kInt2, inherited)
       .column("atthasmissing", kBool, false)
       .column("attstattarget", kInt2, Value())
       .columns({"attacl", "attoptions", "attfdwoptions", "attmissingval"}, array_of(kText), Value())
@@ -202,9 +227,10 @@ SystemView pg_constraint() {
               })
       .column("connoinherit", kBool, [](R r) { return r->index != nullptr || r->kind == 't'; })
       .column("conperiod", kBool, false)
-      .columns({"conenforced", "conislocal"}, kBool, true)
-      .column("coninhcount", kInt2, 0)
-      .column("conparentid", kOid, 0)
+      .column("conenforced", kBool, true)
+      .column("conislocal", kBool, [](R r, const Reader& reader) { return !is_inherited(r, reader); })
+      .column("coninhcount", kInt2, is_inherited)
+      .column("conparentid", kOid, parent_constraint)
       .column("conbin", kText,
               [](R r) { return r->check != nullptr ? ViewValue(r->check->condition.text) : ViewValue(); })
       .build();

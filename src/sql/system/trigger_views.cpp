@@ -75,7 +75,7 @@ SystemView pg_trigger() {
   return ViewBuilder<Listed>(kPgTriggerOid, "pg_trigger", all_triggers)
       .column("oid", kOid, [](R r) { return r.trigger.oid; })
       .column("tgrelid", kOid, [](R r) { return r.table.oid; })
-      .column("tgparentid", kOid, 0)
+      .column("tgparentid", kOid, [](R r) { return r.trigger.inherited_from; })
       .column("tgname", kName, [](R r) { return r.trigger.name; })
       .column("tgfoid", kOid, [](R r) { return r.trigger.function; })
       .column("tgtype", kInt2, [](R r) { return r.trigger.flags; })

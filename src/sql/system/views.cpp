@@ -1,5 +1,6 @@
 #include "sql/system/views.h"
 
+#include "sql/system/partition_views.h"
 #include "sql/system/publication_views.h"
 #include "sql/system/trigger_views.h"
 #include "sql/system/view_builder.h"
@@ -86,6 +87,7 @@ std::span<const SystemView> system_views() {
     add_routine_views(all);
     add_publication_views(all);
     add_trigger_views(all);
+    add_partition_views(all);
     add_dependency_views(all);
     add_session_views(all);
     add_slot_view(all);
