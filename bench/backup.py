@@ -80,9 +80,9 @@ def scratch(args: argparse.Namespace, settings: list[str]) -> Iterator[argparse.
 
 
 @contextmanager
-def minio(folder: Path) -> Iterator[list[str]]:
+def minio(folder: Path, port: int = 0) -> Iterator[list[str]]:
     """A MinIO on loopback, and the settings that reach it."""
-    address = f"127.0.0.1:{tools.free_ports()}"
+    address = f"127.0.0.1:{port or tools.free_ports()}"
     secret = folder / "s3-secret"
     secret.touch(0o600)
     secret.write_text(secrets.token_hex(16))

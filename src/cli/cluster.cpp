@@ -27,9 +27,11 @@ struct UpFlags {
   Settings settings;
   std::string from_repo;
   TargetFlags target;
+  DemandFlags demand;
   bool json = false;
 
   [[nodiscard]] std::uint64_t node_count() const {
+    if (demand.read_only) return 1;
     return 1 + (standbys == kUnset ? kDefaultStandbys : standbys);
   }
   [[nodiscard]] std::uint64_t first_port() const { return port == kUnset ? kDefaultPort : port; }
@@ -40,11 +42,12 @@ struct UpFlags {
   }
   // What a restore was asked for, as text that a later run can compare.
   [[nodiscard]] std::string origin() const {
-    return fmt::format("{} backup={} timeline={} lsn={} time={} name={}{}\n", from_repo, target.backup,
+    return fmt::format("{} backup={} timeline={} lsn={} time={} name={}{}{}\n", from_repo, target.backup,
                        target.timeline.empty() ? "0" : target.timeline,
                        target.lsn ? target.lsn->to_string() : "",
                        target.time ? format_time(*target.time) : "", target.name,
-                       target.before_commit ? " before=" + target.before_commit->to_string() : "");
+                       target.before_commit ? " before=" + target.before_commit->to_string() : "",
+                       demand.read_only ? " read-only" : "");
   }
 };
 
@@ -59,6 +62,8 @@ Result<> check_new_shard(const UpFlags& flags) {
   if (flags.standbys != kUnset && flags.standbys >= kMaxMembers) {
     return fail(ErrorCode::kInvalid, "--standbys can be at most {}", kMaxMembers - 1);
   }
+  if (flags.demand.read_only && flags.standbys != kUnset && flags.standbys != 0)
+    return fail(ErrorCode::kInvalid, "a read-only copy has no standbys");
   if (flags.first_port() == 0 || flags.first_port() > 65536 - LocalShard::kPortCount) {
     return fail(ErrorCode::kInvalid, "--port must be from 1 to {}", 65536 - LocalShard::kPortCount);
   }
@@ -77,7 +82,7 @@ Result<> create(const LocalShard& shard, const UpFlags& flags) {
   const Path first_data = shard.dir() / "n1";
   if (!flags.from_repo.empty()) {
     settings.push_back("repo=" + flags.from_repo);
-    TRY(restore_into(TRY(Config::from_overrides(settings)), flags.target, first_data));
+    TRY(restore_into(TRY(Config::from_overrides(settings)), flags.target, flags.demand, first_data));
     // A lone node is a copy to read from, and should not begin with a backup.
     if (flags.node_count() > 1) TRY(pass_on_schedule(TRY(Config::from_overrides(settings)), first_data));
     TRY(replace_file(shard.dir() / kOriginFile, flags.origin()));
@@ -159,6 +164,8 @@ Result<std::vector<std::string>> start_all(const LocalShard& shard, const ShardL
 }
 
 Result<> up(const UpFlags& flags) {
+  if (flags.from_repo.empty() && flags.demand.given())
+    return fail(ErrorCode::kInvalid, "--on-demand and --read-only need --from-repo URL");
   if (flags.from_repo.empty() && flags.origin() != UpFlags().origin()) {
     return fail(ErrorCode::kInvalid, "a restore target needs --from-repo URL");
   }
@@ -234,6 +241,7 @@ void add_up(Command cluster) {
       .option("--set KEY=VALUE", flags.settings, "A lasting setting; NODE.KEY=VALUE is for one node")
       .option("--from-repo URL", flags.from_repo, "Make the new shard by restoring from this repository");
   add_target_options(command, flags.target);
+  flags.demand.add_options(command);
   command.json(flags.json).run([&flags] { return up(flags); });
 }
 

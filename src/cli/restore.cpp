@@ -9,6 +9,7 @@
 #include "node/config/repo_settings.h"
 #include "node/config/units.h"
 #include "node/parts/settings_keeper.h"
+#include "node/repository/origin_link.h"
 #include "runtime/task.h"
 
 namespace tideline::cli {
@@ -23,6 +24,7 @@ constexpr Urgency kUrgency = Urgency::kMiss;
 struct RestoreFlags {
   RepoChoice repo;
   TargetFlags target;
+  DemandFlags demand;
   std::string into;
   bool reuse = false;
   bool accept_data_loss = false;
@@ -59,6 +61,31 @@ Json json_of(const repo::RestorePlan& plan) {
   return json;
 }
 
+Result<> unless_interrupted(const Result<>& restored, const Path& data_dir) {
+  if (!interruption().stop_requested()) return restored;
+  return fail(ErrorCode::kCancelled, "interrupted; no node will serve {} until a restore into it finishes",
+              data_dir.string());
+}
+
+// To look for every object would take longer, the larger the backup.
+repo::Planning planning_for(const DemandFlags& demand) {
+  return demand.given() ? repo::Planning::kQuick : repo::Planning::kThorough;
+}
+
+Result<> prepare_on_demand(const std::shared_ptr<repo::Repository>& repository, const repo::RestorePlan& plan,
+                           const Config& source, const DemandFlags& demand, const Path& data_dir) {
+  const auto prepared = with_progress("Reading the latest log", [&](repo::Progress&) {
+    return repo::restore_on_demand(repository, plan, absolute_path(data_dir),
+                                   {origin_place(source), demand.read_only}, interruption());
+  });
+  TRY(unless_interrupted(prepared, data_dir));
+  note(fmt::format("Restored to {} on demand. {}", plan.target,
+                   demand.read_only
+                       ? "The copy takes no writes, and fetches pages as they are read."
+                       : "Keep that repository until `tideline status` shows no node with pages to fetch."));
+  return {};
+}
+
 Result<> carry_out(const std::shared_ptr<repo::Repository>& repository, const repo::RestorePlan& plan,
                    repo::RestoreOptions options, const Path& data_dir) {
   options.urgency = kUrgency;
@@ -69,11 +96,7 @@ Result<> carry_out(const std::shared_ptr<repo::Repository>& repository, const re
     kept = progress.kept;
     return done;
   });
-  if (interruption().stop_requested()) {
-    return fail(ErrorCode::kCancelled, "interrupted; no node will serve {} until a restore into it finishes",
-                data_dir.string());
-  }
-  TRY(restored);
+  TRY(unless_interrupted(restored, data_dir));
   if (kept != 0)
     note(fmt::format("Kept {} of the backup's {}, which the folder had.", format_size(kept),
                      format_size(plan.page_bytes)));
@@ -97,11 +120,14 @@ Result<> restore(const RestoreFlags& flags) {
   }
   if (flags.accept_data_loss && !flags.reuse)
     return fail(ErrorCode::kInvalid, "--accept-data-loss goes with --reuse");
+  if (flags.demand.given() && flags.reuse)
+    return fail(ErrorCode::kInvalid,
+                "a restore on demand needs an empty folder, so it does not go with --reuse");
   const Config config = TRY(flags.repo.load());
   const auto repository = TRY(open_repository(config, kUrgency));
   const repo::RestorePlan plan =
       TRY(repo::plan_restore(*repository, TRY(flags.target.target()), {},
-                             flags.dry_run ? repo::Planning::kQuick : repo::Planning::kThorough));
+                             flags.dry_run ? repo::Planning::kQuick : planning_for(flags.demand)));
   if (!flags.json) {
     fmt::print("{}", describe(plan));
     (void)std::fflush(stdout);
@@ -116,7 +142,9 @@ Result<> restore(const RestoreFlags& flags) {
         "lacks.");
   if (!flags.dry_run) {
     TRY(keep_owners(config, flags.into));
-    Result<> restored = carry_out(repository, plan, options, flags.into);
+    Result<> restored = flags.demand.given()
+                            ? prepare_on_demand(repository, plan, config, flags.demand, flags.into)
+                            : carry_out(repository, plan, options, flags.into);
     // What the archive lacks may be commits that were under way at the stop, and that no client heard of.
     if (!restored && restored.error().code == ErrorCode::kConflict && flags.reuse && flags.repo.url.empty() &&
         learn_of_stop(flags.repo.shard, config, options))
@@ -202,6 +230,13 @@ void add_target_options(Command& command, TargetFlags& flags) {
       .option("--timeline N", flags.timeline, "Follow this timeline's history, not the newest");
 }
 
+// --on-demand gives the first answer in seconds at any size. It is off since damage in the repository may
+// then show only after writes were taken; use it when the outage matters more. See journal/absent-pages.md.
+void DemandFlags::add_options(Command& command) {
+  command.flag("--on-demand", on_demand, "Serve and take writes at once, and fetch the pages meanwhile")
+      .flag("--read-only", read_only, "Make a copy that takes no writes, and fetches only what is read");
+}
+
 void RepoChoice::add_options(Command& command) {
   command.option("--repo URL", url, "A repository, with no shard needed")
       .option("--key-file FILE", key_file, "The key of an encrypted repository")
@@ -239,12 +274,15 @@ Result<> with_progress(std::string_view phase, const std::function<Result<>(repo
   return work(progress);
 }
 
-Result<> restore_into(const Config& source, const TargetFlags& target, const Path& data_dir) {
+Result<> restore_into(const Config& source, const TargetFlags& target, const DemandFlags& demand,
+                      const Path& data_dir) {
   const auto repository = TRY(open_repository(source, kUrgency));
-  const repo::RestorePlan plan = TRY(repo::plan_restore(*repository, TRY(target.target()), {}));
+  const repo::RestorePlan plan =
+      TRY(repo::plan_restore(*repository, TRY(target.target()), {}, planning_for(demand)));
   std::string text = describe(plan);
   text.pop_back();
   note(text);
+  if (demand.given()) return prepare_on_demand(repository, plan, source, demand, data_dir);
   return carry_out(repository, plan, restore_options(source), data_dir);
 }
 
@@ -273,6 +311,7 @@ void add_restore_commands(Command program) {
       .flag("--accept-data-loss", flags.accept_data_loss,
             "With --reuse: even if the archive lacks some of its commits");
   add_target_options(command, flags.target);
+  flags.demand.add_options(command);
   flags.repo.add_options(command);
   command.flag("--dry-run", flags.dry_run, "Print the plan, and write nothing")
       .json(flags.json)

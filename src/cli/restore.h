@@ -22,6 +22,15 @@ struct TargetFlags {
 [[nodiscard]] Result<repo::TimelineChoice> parse_timeline(const std::string& text);
 void add_target_options(Command& command, TargetFlags& flags);
 
+// Whether the pages come only later, while the node serves.
+struct DemandFlags {
+  bool on_demand = false;
+  bool read_only = false;
+
+  [[nodiscard]] bool given() const { return on_demand || read_only; }
+  void add_options(Command& command);
+};
+
 // `--repo URL`, or else the repository of the shard that --dir or --config names.
 struct RepoChoice {
   ShardChoice shard;
@@ -43,7 +52,8 @@ struct RepoChoice {
                                      const std::function<Result<>(repo::Progress&)>& work);
 
 // Restores from the repository of `source`, and tells the plan and the progress on standard error.
-[[nodiscard]] Result<> restore_into(const Config& source, const TargetFlags& target, const Path& data_dir);
+[[nodiscard]] Result<> restore_into(const Config& source, const TargetFlags& target,
+                                    const DemandFlags& demand, const Path& data_dir);
 // For a restored folder that is to replace the repository's shard.
 [[nodiscard]] Result<> pass_on_schedule(const Config& source, const Path& data_dir);
 

@@ -33,8 +33,8 @@ std::string conninfo_value(const std::string& text) {
 Json node_report(const ShardLink& link, const Survey& survey, const NodeView& node) {
   Json report = node.answers() ? node.status : Json{{"state", node.state()}, {"reason", node.silence}};
   for (const char* inner : {"record", "timelines", "standbys", "slots"}) report.erase(inner);
-  for (const char* always :
-       {"pid", "data_dir", "version", "flushed_lsn", "replayed_lsn", "last_rejoin", "lag_bytes"}) {
+  for (const char* always : {"pid", "data_dir", "version", "flushed_lsn", "replayed_lsn", "last_rejoin",
+                             "lag_bytes", "absent_bytes"}) {
     report.emplace(always, nullptr);
   }
   report.update(admin::json_of(node.member));

@@ -46,6 +46,11 @@ std::string state_cell(const Json& node) {
     cell += fmt::format(" {:.0f}%",
                         100 * copy.at("bytes_done").get<double>() / copy.at("bytes_total").get<double>());
   }
+  if (node.value("read_only", false)) {
+    cell += " (read-only)";
+  } else if (const Json absent = node.value("absent_bytes", Json()); absent.is_number() && absent > 0) {
+    cell += fmt::format(" ({} to fetch)", size_of(absent));
+  }
   if (node.at("barred") == true) cell += " (barred)";
   return paint(colour_of(node.at("state")), cell + (node.at("sync") == true ? " (sync)" : ""));
 }

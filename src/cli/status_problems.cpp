@@ -103,6 +103,10 @@ void add_node_problems(std::vector<std::string>& problems, const Survey& survey,
   if (const std::string why = text_at(node, "refusing_writes"); !why.empty()) {
     problems.push_back(fmt::format("{} refuses writes: {}.", name, why));
   }
+  if (const std::string why = text_at(node, "fetch_error"); !why.empty()) {
+    problems.push_back(fmt::format(
+        "{} cannot fetch the pages that it lacks, so statements that need them fail: {}.", name, why));
+  }
   if (const std::string why = text_at(node, "expiry_error"); !why.empty() && !archiving_fails(primary)) {
     problems.push_back(fmt::format("Old backups are not expired: {}.", why));
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "log/history.h"
+#include "log/origin.h"
 #include "runtime/file.h"
 #include "runtime/sync.h"
 
@@ -60,7 +61,13 @@ struct ControlState {
   std::vector<PatchFile> patches;            // Oldest first.
   std::vector<PositionSum> version_digests;  // See pages/version_digests.h.
   std::optional<ResyncMark> resync_mark;
+  std::optional<Origin> origin;  // Until every member is whole.
 
+  [[nodiscard]] bool lacks_pages() const { return origin && origin->page_count > 0; }
+  [[nodiscard]] bool is_read_only() const { return origin && origin->read_only; }
+  void note_whole() {
+    if (origin) origin->page_count = 0;
+  }
   bool operator==(const ControlState&) const = default;
 };
 

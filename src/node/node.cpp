@@ -5,6 +5,7 @@
 #include "node/archiving/verify_duty.h"
 #include "node/config/repo_settings.h"
 #include "node/duties/housekeeping.h"
+#include "node/duties/origin_duty.h"
 #include "node/parts/links.h"
 #include "node/parts/repairs.h"
 #include "node/parts/service.h"
@@ -57,6 +58,7 @@ class RunningNode final : public Node {
         housekeeping_(storage_, standing_, links_, service_),
         repository_watch_(storage_, standing_, links_, links_.repo),
         verify_duty_(start_verify_duty(standing_, links_, links_.repo)),
+        origin_duty_(start_origin_duty(storage_, links_)),
         self_check_(standing_, links_),
         role_thread_(start_task(
             "role",
@@ -108,6 +110,7 @@ class RunningNode final : public Node {
     status.strays = links_.strays.recent();
     if (const auto disk = tightest_disk(config_.data_dir, LogOptions().reserve_bytes))
       status.disk_free_bytes = disk->free_bytes;
+    describe_origin(status);
     if (const auto instance = service_.replaying.borrow()) {
       status.pages = instance->cache().statistics();
       status.commit_times = instance->commit_times().counts();
@@ -338,6 +341,14 @@ class RunningNode final : public Node {
       standing_.end_turn();
   }
 
+  // An open cache knows better how much is absent.
+  void describe_origin(NodeStatus& status) {
+    const Origin origin = storage_.control().state().origin.value_or(Origin());
+    status.read_only = origin.read_only;
+    status.pages.absent_bytes = origin.page_count * kPageBytes;
+    if (origin.page_count > 0) status.fetch_error = storage_.origin().trouble();
+  }
+
   static void describe_work(Instance& instance, NodeStatus& status) {
     const txn::DatabaseStatistics statistics = instance.database().statistics();
     status.rollbacks = statistics.rollbacks;
@@ -394,6 +405,7 @@ class RunningNode final : public Node {
   Housekeeping housekeeping_;
   RepositoryWatch repository_watch_;
   Task verify_duty_;
+  Task origin_duty_;
   SelfCheck self_check_;
   Mutex stop_mutex_;
   Mutex switchover_mutex_;

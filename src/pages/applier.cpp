@@ -115,8 +115,12 @@ Result<> Applier::make_room() {
     set_disk_urgency(Urgency::kCatchingUp);
     const Result<bool> merged = parts_.merger.merge_some(stop);
     if (merged && !*merged) break;  // What is left goes with the next spill.
-    if (!merged && (merged.error().code != ErrorCode::kDiskFull || !sleep_for(100ms, stop)))
-      return fail(merged.error());
+    if (merged) continue;
+    // While it waits for room or for its origin, the node still saves writes.
+    const ErrorCode code = merged.error().code;
+    const bool passes =
+        code == ErrorCode::kDiskFull || (code == ErrorCode::kIo && parts_.files->absent() != nullptr);
+    if (!passes || !sleep_for(100ms, stop)) return fail(merged.error());
   }
   return {};
 }

@@ -40,7 +40,7 @@ class BasePages {
   [[nodiscard]] Result<> read(std::span<const PageBuffer> pages) { return files_.read(pages); }
   // What the pages from `first` on should be.
   [[nodiscard]] Result<> read_versions(PageId first, std::span<PageVersion> versions) {
-    return files_.positions().read(first, versions);
+    return files_.read_versions(first, versions);
   }
   // Later pages were never written.
   [[nodiscard]] std::uint64_t page_count() const { return files_.page_count(); }

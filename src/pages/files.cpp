@@ -93,6 +93,11 @@ Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::ui
   std::unique_ptr<PageFiles> files(
       new PageFiles(data_dir / data_folder::kPages, std::move(positions), urgency));
   if (control != nullptr) files->kept_ = &control->kept();
+  if (const ControlState state = control != nullptr ? control->state() : ControlState();
+      state.lacks_pages()) {
+    files->absent_ = std::make_unique<AbsentPages>(*files, state.origin.value_or(Origin()));
+    files->lacks_pages_ = true;
+  }
   files->held_ = TRY(HeldFolder::hold(files->folder_));
   // Whatever follows a short file is unsynced growth that survived a crash in part; replay redoes it.
   for (std::uint64_t index = 0;
@@ -122,6 +127,7 @@ Result<std::vector<PageVersion>> PageFiles::read_with_versions(std::span<const P
   for (std::size_t i = 0; i < pages.size(); ++i) {
     if (number_of(pages[i].id) < limit) TRY(positions_->read(pages[i].id, {&versions[i], 1}));
   }
+  if (lacks_pages_ && TRY(absent_->fetch_among(pages, versions))) return read_with_versions(pages);
   if (std::ranges::none_of(versions, &PageVersion::logged)) {
     TRY(transfer(pages, false));
   } else {
@@ -194,7 +200,14 @@ Result<> PageFiles::write(std::span<const PageBuffer> pages) {
   if (pages.empty()) return {};
   TRY(grow(number_of(std::ranges::max(pages, {}, &PageBuffer::id).id) + 1));
   TRY(fault_point("pages.write"));
-  const bool any_logged = promise_places(pages);
+  // The place of a logged or absent page holds no version of it, so replay could not mend a write there that
+  // tore.
+  bool must_not_tear = promise_places(pages);
+  std::optional<AbsentPages::Turn> turn;
+  if (lacks_pages_) {
+    turn.emplace(*absent_, pages);
+    for (const PageBuffer& page : pages) must_not_tear = must_not_tear || TRY(absent_->is_absent(page.id));
+  }
   std::vector<PageBuffer> filled;
   filled.reserve(pages.size());
   for (std::size_t first = 0, end = 0; first < pages.size(); first = end) {
@@ -208,19 +221,26 @@ Result<> PageFiles::write(std::span<const PageBuffer> pages) {
     end = std::max(end, first + 1);
     std::ranges::copy(pages.subspan(first, end - first), std::back_inserter(filled));
   }
-  const Result<> written = transfer(filled, true);
-  // After the write, so that a sync that clears the flag has this write behind it.
-  for (const PageBuffer& page : filled) segments_[number_of(page.id) / kSegmentPages]->unsynced = true;
-  TRY(written);
-  // The place of a logged page holds no version of it, so replay could not mend a write there that tore.
-  for (std::size_t i = 0; any_logged && i < filled.size(); ++i) {
-    const Segment& segment = segment_of(filled[i].id);
-    if (i > 0 && &segment == &segment_of(filled[i - 1].id)) continue;
-    if (const Result<> synced = segment.file.sync(); !synced) panic(synced.error().message);
-  }
+  TRY(write_in_place(filled));
+  if (must_not_tear) sync_places(filled);
   TRY(fault_point("pages.before_versions"));
   for (const auto [id, page] : filled) TRY(positions_->record_written(id, page_position(page)));
   return {};
+}
+
+Result<> PageFiles::write_in_place(std::span<const PageBuffer> pages) {
+  Result<> written = transfer(pages, true);
+  // After the write, so that a sync that clears the flag has this write behind it.
+  for (const PageBuffer& page : pages) segment_of(page.id).unsynced = true;
+  return written;
+}
+
+void PageFiles::sync_places(std::span<const PageBuffer> pages) const {
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    const Segment& segment = segment_of(pages[i].id);
+    if (i > 0 && &segment == &segment_of(pages[i - 1].id)) continue;
+    if (const Result<> synced = segment.file.sync(); !synced) panic(synced.error().message);
+  }
 }
 
 Result<> PageFiles::affirm(PageId page, Lsn position) {
@@ -233,6 +253,15 @@ Result<PageVersion> PageFiles::version_of(PageId page) {
   PageVersion version;
   if (number_of(page) < page_count()) TRY(positions_->read(page, {&version, 1}));
   return version;
+}
+
+Result<> PageFiles::read_versions(PageId first, std::span<PageVersion> versions) {
+  const AbsentPages* const lacking = absent();
+  TRY(positions_->read(first, versions));
+  for (std::size_t i = 0; lacking != nullptr && i < versions.size(); ++i) {
+    if (lacking->is_absent(first + i, versions[i])) versions[i] = {lacking->position(), true};
+  }
+  return {};
 }
 
 std::uint64_t PageFiles::occupied_bytes() const {
@@ -281,14 +310,16 @@ Result<> PageFiles::transfer(std::span<const PageBuffer> pages, bool writing) {
   return {};
 }
 
-Result<> PageFiles::grow(std::uint64_t page_count) {
+Result<> PageFiles::grow(std::uint64_t page_count, Growth growth) {
   if (page_count <= page_count_) return {};
   if (page_count > kMaxPageCount) return fail(ErrorCode::kDiskFull, "a node holds at most 32 TiB of pages");
   const std::lock_guard lock(grow_mutex_);
   while (page_count_ < page_count) {
     const std::uint64_t index = page_count_ / kSegmentPages;
+    const bool sparse = growth == Growth::kSparse;
     const std::uint64_t goal =
-        std::min(with_slack(page_count, TRY(disk_space(folder_)).total_bytes), (index + 1) * kSegmentPages);
+        std::min(sparse ? page_count : with_slack(page_count, TRY(disk_space(folder_)).total_bytes),
+                 (index + 1) * kSegmentPages);
     TRY(fault_point("pages.grow"));
     TRY(positions_->grow(goal));
     if (!segments_[index]) {
@@ -300,7 +331,9 @@ Result<> PageFiles::grow(std::uint64_t page_count) {
       folder_unsynced_ = true;
     }
     Segment& segment = *segments_[index];
-    TRY(segment.file.allocate(page_count_ % kSegmentPages * kPageBytes, (goal - page_count_) * kPageBytes));
+    const std::uint64_t offset = page_count_ % kSegmentPages * kPageBytes;
+    const std::uint64_t bytes = (goal - page_count_) * kPageBytes;
+    TRY(sparse ? segment.file.truncate(offset + bytes) : segment.file.allocate(offset, bytes));
     segment.unsynced = true;
     page_count_ = goal;
   }

@@ -9,6 +9,7 @@
 #include <unordered_set>
 #include <vector>
 
+#include "pages/absent_pages.h"
 #include "pages/position_file.h"
 #include "pages/source.h"
 #include "runtime/held_folder.h"
@@ -36,14 +37,15 @@ class PageFiles {
   // Neighbours in `pages` that are neighbours on disk share one transfer, so sort them. Pages that
   // were never written read as zeros. Callers check and seal pages. A page that comes back at another
   // position than it was written at fails that check, like a torn one. So does a logged page whose record is
-  // lost.
+  // lost. An absent page is fetched first, or else the read fails.
   [[nodiscard]] Result<> read(std::span<const PageBuffer> pages);
   // Without that check, for a caller that compares them with another node's.
   [[nodiscard]] Result<> read_as_stored(std::span<const PageBuffer> pages);
   // Vacant pages become holes.
   [[nodiscard]] Result<> write(std::span<const PageBuffer> pages);
-  // Takes disk space for all pages below `page_count`.
-  [[nodiscard]] Result<> grow(std::uint64_t page_count);
+  // Takes disk space for all pages below `page_count`, unless they are absent.
+  enum class Growth : bool { kAllocated, kSparse };
+  [[nodiscard]] Result<> grow(std::uint64_t page_count, Growth growth = Growth::kAllocated);
   // In place of a write, for a page that was read and is right as it is stored.
   [[nodiscard]] Result<> affirm(PageId page, Lsn position);
   // Takes disk space for a page that is about to be used, be it past the end or a hole.
@@ -56,11 +58,17 @@ class PageFiles {
   // Does that for those of a run that still need none.
   [[nodiscard]] Result<> give_back_places(PageRange range);
   [[nodiscard]] Result<PageVersion> version_of(PageId page);
+  // For telling which pages from `first` on have changed. An absent one counts as at its origin's position.
+  [[nodiscard]] Result<> read_versions(PageId first, std::span<PageVersion> versions);
   [[nodiscard]] std::uint64_t occupied_bytes() const;
   // Drops all pages from `page_count` on. Nothing else may use the files meanwhile.
   [[nodiscard]] Result<> shrink(std::uint64_t page_count);
   // Makes earlier writes and growth durable, and gives the page count that is now safe to record.
   [[nodiscard]] Result<std::uint64_t> sync();
+
+  // Null if the node is whole.
+  [[nodiscard]] AbsentPages* absent() const { return lacks_pages_ ? absent_.get() : nullptr; }
+  void note_whole() { lacks_pages_ = false; }
 
   [[nodiscard]] PositionFile& positions() { return *positions_; }
   [[nodiscard]] std::uint64_t page_count() const { return page_count_.load(); }
@@ -71,6 +79,8 @@ class PageFiles {
   static constexpr std::uint64_t kSegmentPages = 4 * kGiB / kPageBytes;
 
  private:
+  friend class AbsentPages;
+
   struct Segment {
     explicit Segment(File opened) : file(std::move(opened)) {}
     [[nodiscard]] bool is_spare(std::uint64_t at) const { return (spare[at / 64] >> at % 64 & 1) != 0; }
@@ -84,6 +94,8 @@ class PageFiles {
 
   PageFiles(Path folder, std::unique_ptr<PositionFile> positions, Urgency urgency);
   Result<> transfer(std::span<const PageBuffer> pages, bool writing);
+  Result<> write_in_place(std::span<const PageBuffer> pages);
+  void sync_places(std::span<const PageBuffer> pages) const;
   Result<std::vector<PageVersion>> read_with_versions(std::span<const PageBuffer> pages);
   Result<> read_partly_logged(std::span<const PageBuffer> pages, std::span<PageVersion> versions);
   [[nodiscard]] Segment& segment_of(PageId page) const { return *segments_[number_of(page) / kSegmentPages]; }
@@ -93,6 +105,7 @@ class PageFiles {
   Result<bool> punch(PageRange range);
   Result<bool> store_as_hole(std::span<const PageBuffer> run);
   Result<> refill(PageId page, std::uint64_t stretch_pages);
+  Result<> take_places(std::span<const PageBuffer> pages);
   bool set_spare(PageId page, bool spare);  // Gives what it was.
   // Keeps give_back_places() from those that are logged, and gives whether any is.
   bool promise_places(std::span<const PageBuffer> pages);
@@ -104,6 +117,8 @@ class PageFiles {
   Urgency urgency_;
   KeptLog* kept_ = nullptr;
   std::unique_ptr<PositionFile> positions_;
+  std::unique_ptr<AbsentPages> absent_;
+  std::atomic<bool> lacks_pages_ = false;
   Mutex grow_mutex_;
   std::unordered_set<std::uint64_t> refilled_;  // Stretches without holes. Guarded by grow_mutex_.
   // Logged pages that will be written, with their versions. Guarded by grow_mutex_.

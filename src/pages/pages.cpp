@@ -114,6 +114,7 @@ Result<> PageCache::checkpoint(Duration spread, const std::stop_token& stop) {
 
 PageStatistics PageCache::statistics() const {
   const std::span<const Frame> frames = parts_->table.frames();
+  const AbsentPages* const absent = parts_->files->absent();
   return {.cached_pages = frames.size(),
           .dirty_pages = static_cast<std::uint64_t>(std::ranges::count_if(frames, &Frame::dirty)),
           .pages_read = parts_->base.disk_reads() + parts_->base.pages_unpacked(),
@@ -125,7 +126,8 @@ PageStatistics PageCache::statistics() const {
           .packed_bytes = parts_->base.packed_bytes(),
           .disk_reads = parts_->base.disk_reads(),
           .pages_unpacked = parts_->base.pages_unpacked(),
-          .pages_logged = parts_->logged.count()};
+          .pages_logged = parts_->logged.count(),
+          .absent_bytes = absent != nullptr ? std::max<std::uint64_t>(absent->count(), 1) * kPageBytes : 0};
 }
 
 }  // namespace tideline

@@ -13,6 +13,8 @@
 
 namespace tideline {
 
+class PageOrigin;
+
 struct PageOptions {
   std::uint64_t cache_bytes = kGiB;
   // The checkpointer keeps the redo pointer within about this much log, and this much time.
@@ -22,6 +24,7 @@ struct PageOptions {
   std::uint64_t edit_bytes = 0;
   // For tests: what reading a page is taken to cost, in place of what is measured.
   std::optional<Duration> read_time = std::nullopt;
+  PageOrigin* origin = nullptr;  // Gives the absent pages, if there are any.
 
   [[nodiscard]] std::uint64_t pending_bytes() const {
     constexpr std::uint64_t kLeastFrameBytes = 4 * kMiB;  // Only tests go below it.
@@ -35,6 +38,7 @@ struct PageStatistics {
   std::uint64_t pending_bytes, packed_bytes;
   std::uint64_t disk_reads, pages_unpacked;  // The two kinds of `pages_read`.
   std::uint64_t pages_logged;                // In place of being written.
+  std::uint64_t absent_bytes;                // Zero only if the node is whole.
 };
 
 // Starts under replay (see redo/replayer.h); start_writing() ends that. Thread-safe. Destruction

@@ -3,6 +3,8 @@
 
 #include "pages/checkpointer.h"
 #include "pages/evictor.h"
+#include "pages/fetcher.h"
+#include "pages/filler.h"
 #include "pages/local_source.h"
 #include "pages/place_return.h"
 #include "pages/prefaulter.h"
@@ -19,6 +21,9 @@ struct PageCache::Parts {
         base(
             *files, FrameTable::capacity_within(cache_bytes) * kPageBytes, options.read_time,
             [this] { return edits_and_versions(); }, [this] { pending.call_merger(); }),
+        fetcher(files->absent() != nullptr && options.origin != nullptr
+                    ? std::make_unique<Fetcher>(*files->absent(), *options.origin, interruption.get_token())
+                    : nullptr),
         position(log, control.state()),
         pending(options.pending_bytes()),
         table(
@@ -35,6 +40,7 @@ struct PageCache::Parts {
         warmer(table, pending, loader),
         checkpointer(control, log, table, *files, writer, loader, merger, position, options),
         place_return(start_returning_places(*files, log, checkpointer.redo())),
+        filler(fetcher ? start_filling(control, *files, *options.origin) : Task()),
         source(*this) {}
 
   void note_caught_up(EditBudget::Role role) {
@@ -62,6 +68,7 @@ struct PageCache::Parts {
   std::unique_ptr<PageFiles> files;
   BasePages base;
   std::stop_source interruption;
+  std::unique_ptr<Fetcher> fetcher;
   CachePosition position;
   PendingEdits pending;
   FrameTable table;
@@ -75,6 +82,7 @@ struct PageCache::Parts {
   Warmer warmer;
   Checkpointer checkpointer;
   Task place_return;
+  Task filler;
   LocalSource source;
 };
 

@@ -52,10 +52,22 @@ Result<> PageFiles::refill(PageId page, std::uint64_t stretch_pages) {
   return {};
 }
 
+Result<> PageFiles::take_places(std::span<const PageBuffer> pages) {
+  for (std::size_t first = 0, end = 1; first < pages.size(); first = end++) {
+    while (end < pages.size() && pages[end].id == pages[end - 1].id + 1 &&
+           number_of(pages[end].id) % kSegmentPages != 0)
+      ++end;
+    const PageId start = pages[first].id;
+    TRY(segment_of(start).file.allocate(number_of(start) % kSegmentPages * kPageBytes,
+                                        (end - first) * kPageBytes));
+  }
+  return {};
+}
+
 Result<> PageFiles::take_room(PageId page) {
   TRY(grow(number_of(page) + 1));
   const PageVersion version = TRY(version_of(page));
-  if (!version.hole && !version.logged) return {};
+  if (!version.hole && !version.logged && !(lacks_pages_ && absent_->is_absent(page, version))) return {};
   const std::lock_guard lock(grow_mutex_);
   if (version.logged) {
     if (!set_spare(page, false)) TRY(refill(page, kLoggedRefillPages));

@@ -200,6 +200,8 @@ Result<> PositionFile::record_hole(PageId page, Lsn position) {
   return set(page, position + kHoleMark, true);
 }
 
+Result<> PositionFile::learn_hole(PageId page, Lsn position) { return learn(page, position + kHoleMark); }
+
 Result<> PositionFile::record_written(PageId page, Lsn position) {
   return change(page, true, [position](Lsn stored) {
     return succeed(is_logged(stored) ? rank_of(stored) : stored, position);

@@ -67,6 +67,7 @@ class PositionFile {
   [[nodiscard]] Result<> record_rewound(PageId page);
   // After it was read. A write may have overtaken that read, so an exact version stays.
   [[nodiscard]] Result<> learn(PageId page, Lsn position) { return set(page, position, false); }
+  [[nodiscard]] Result<> learn_hole(PageId page, Lsn position);
   // Takes disk space for the versions below `page_count`. Those without any are not stored.
   [[nodiscard]] Result<> grow(std::uint64_t page_count);
   // For a folder that is opened. If a full disk refuses that, or the journal's least space, versions are

@@ -61,9 +61,12 @@ Result<std::vector<PageId>> survey_damage(Control& control) {
       number_of(pages.front()) - std::min(number_of(pages.front()), kNeighbourhoodPages / 2);
   const AlignedBuffer buffer(kNeighbourhoodPages * kPageBytes);
   std::vector<PageBuffer> reads;
-  for (std::uint64_t i = 0; i < kNeighbourhoodPages; ++i)
-    reads.push_back({PageId{first + i}, buffer.data() + i * kPageBytes});
-  TRY(TRY(PageFiles::open(control, state.page_count))->read(reads));
+  const auto files = TRY(PageFiles::open(control, state.page_count));
+  for (std::uint64_t i = 0; i < kNeighbourhoodPages; ++i) {
+    if (files->absent() == nullptr || !TRY(files->absent()->is_absent(PageId{first + i})))
+      reads.push_back({PageId{first + i}, buffer.data() + i * kPageBytes});
+  }
+  TRY(files->read(reads));
   std::vector<PageId> patched;
   TRY(add_patched_pages(control, patched));
   for (const auto [id, page] : reads) {

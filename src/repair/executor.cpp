@@ -217,6 +217,7 @@ Result<> Repair::finish() {
       state.patches.clear();
       state.consistency_point = {};
       state.resync_mark.reset();
+      state.note_whole();
     }
     state.condition = Condition::kSound;
     state.consistency_point = std::max(state.consistency_point, copied_.consistency_point);

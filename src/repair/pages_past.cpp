@@ -21,7 +21,7 @@ Result<std::vector<PageId>> versions_past(PageFiles& files, Lsn fork) {
   TRY(parallel_for("pages-past", kThreads, batches.size(), [&](std::size_t batch) -> Result<> {
     const PageId first{batch * kVersionBatchPages};
     std::vector<PageVersion> versions(std::min(kVersionBatchPages, count - number_of(first)));
-    TRY(files.positions().read(first, versions));
+    TRY(files.read_versions(first, versions));
     for (std::size_t i = 0; i < versions.size(); ++i) {
       if (!versions[i].exact || versions[i].position > fork) batches[batch].push_back(first + i);
     }

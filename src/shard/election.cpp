@@ -54,17 +54,18 @@ bool could_lead(const ShardRecord& record, const NodeReport& node, Reports repor
       reports, [&](const NodeReport& other) { return may_be_sync(record, node.name, other.name); });
 }
 
-// A node that depends on the repository comes last, after one with a full disk and one that limps. Writes
-// wait until the winner has fetched and replayed the best log, so next is what it lacks, in coarse steps,
-// then a warm cache, and a machine that can carry the load. Among equals it is the member that clients try
-// first: a little log is fetched sooner than each of them logs in to one more node.
+// A node that depends on the repository comes last, after one with a full disk, one that limps and one that
+// lacks pages. Writes wait until the winner has fetched and replayed the best log, so next is what it lacks,
+// in coarse steps, then a warm cache, and a machine that can carry the load. Among equals it is the member
+// that clients try first: a little log is fetched sooner than each of them logs in to one more node.
 std::size_t rank_of(const ShardRecord& record, const NodeReport& self, Reports reports) {
   const LogTip goal = tip_of(record, best_log(record, reports, self.name));
   const auto handicap = [&](const NodeReport& node) {
     const LogTip tip = tip_of(record, node);
     return std::tuple(needs_archive(node, best_log(record, reports, node.name)), node.short_of_room,
-                      node.vitals.symptom.has_value(), goal.end.bytes_since(node.replayed) / kReplayStepBytes,
-                      !node.serving, node.vitals.too_weak, node.vitals.convalescent,
+                      node.vitals.symptom.has_value(), node.lacks_pages,
+                      goal.end.bytes_since(node.replayed) / kReplayStepBytes, !node.serving,
+                      node.vitals.too_weak, node.vitals.convalescent,
                       goal.timeline.number - tip.timeline.number,
                       goal.end.bytes_since(tip.end) / kFetchStepBytes, node.name != record.primary,
                       std::ranges::find(record.members, node.name, &Member::name) - record.members.begin());
@@ -236,8 +237,8 @@ Result<std::string> choose_relief(const ShardRecord& record, const Symptom& symp
     return fail(ErrorCode::kUnavailable, "no two standbys that are well and current could carry on");
   return (*std::ranges::min_element(able, {},
                                     [](const NodeReport* node) {
-                                      return std::tuple(node->short_of_room, node->vitals.convalescent,
-                                                        node->vitals.too_weak);
+                                      return std::tuple(node->short_of_room, node->lacks_pages,
+                                                        node->vitals.convalescent, node->vitals.too_weak);
                                     }))
       ->name;
 }

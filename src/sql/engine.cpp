@@ -94,7 +94,9 @@ class SqlEngine final : public Engine {
                   {},
                   {options_.temporary_dir, options_.work_memory_bytes, options_.query_memory_bytes,
                    options_.helper_threads},
-                  {watch_foreign_keys}} {}
+                  {watch_foreign_keys}} {
+    services_.read_only = options_.read_only;
+  }
 
   Result<> bootstrap(const std::string& superuser, const std::string& verifier,
                      const std::string& shard_id) override {

@@ -42,6 +42,7 @@ struct EngineOptions {
   std::uint64_t query_memory_bytes = kGiB;       // All that sessions hold. Those three may take half.
   std::size_t helper_threads = cpu_count() / 2;  // For long scans, of all sessions together.
   Duration slow_statement_time{};                // Longer ones are logged. Zero is never.
+  bool read_only = false;                        // Sessions may write nothing, although the node leads.
 
   Leadership leadership;  // Empty: there is nobody to ask.
   // See ddl/release_gate.h. Empty: there are no other nodes.

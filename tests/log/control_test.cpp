@@ -41,7 +41,7 @@ TEST(Control, LosesNothingToDamageInEitherSlotAndMendsIt) {
 TEST(Control, RefusesDamageInBothSlotsAndUnknownVersions) {
   const ScratchDir dir;
   store_state(dir);
-  overwrite(dir, 0, Format{"TIDECTRL", 7}.seal("newer"));
+  overwrite(dir, 0, Format{"TIDECTRL", 8}.seal("newer"));
   EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kUnsupported));
   EXPECT_TRUE(
       fails_with(Control::open(dir.path(), Control::IfDamaged::kAwaitResync), ErrorCode::kUnsupported));
@@ -56,6 +56,18 @@ TEST(Control, IsRefusedByAProgramThatKnowsOnlyEarlierVersions) {
   store_state(dir);
   const Bytes stored = must(read_file(dir.path() / "control"));
   EXPECT_TRUE(fails_with(Format{"TIDECTRL", 4, 1}.open(stored), ErrorCode::kUnsupported));
+}
+
+TEST(Control, KeepsAnOriginBesideAResyncMarkAndPatches) {
+  const ScratchDir dir;
+  ControlState wanted = kState;
+  wanted.origin = Origin{Lsn(7), 8, true, "address"};
+  wanted.patches = {{.number = 9}};
+  for (const auto& mark : {std::optional(ResyncMark{.pages = 10}), std::optional<ResyncMark>()}) {
+    wanted.resync_mark = mark;
+    must(must(Control::open(dir.path()))->update([&](ControlState& state) { state = wanted; }));
+    EXPECT_TRUE(must(Control::peek(dir.path())) == wanted);
+  }
 }
 
 TEST(Control, GrowsWithItsHistory) {

@@ -185,6 +185,14 @@ TEST(Candidacy, ANodeWithAFullDiskGoesAfterAColdOne) {
   EXPECT_EQ(candidacy("n2", reports).rank, 1);
 }
 
+TEST(Candidacy, AWholeNodeGoesBeforeOneThatLacksPages) {
+  std::vector reports = {standby("n2", 90), standby("n3", 80)};
+  reports[0].lacks_pages = true;
+  reports[1].serving = false;
+  EXPECT_EQ(candidacy("n3", reports).rank, 0);
+  EXPECT_EQ(candidacy("n2", reports).rank, 1);
+}
+
 TEST(Candidacy, AMachineThatCouldNotCarryTheLoadGoesLater) {
   std::vector reports = {standby("n2", 90), standby("n3", 80)};
   reports[0].vitals.too_weak = true;

@@ -38,6 +38,10 @@ void require_excusable(const Error& error, const Host& host) {
 
 Load::Load(Shard& shard) : shard_(shard), pause_(dice().spread(30ms, 300ms)), large_rows_(dice().below(4)) {
   create_tables();
+  start_writing();
+}
+
+void Load::start_writing() {
   for (std::size_t till = 0; till < kTills; ++till)
     writers_.push_back(start_task("writer", std::bind_front(&Load::write, this, till)));
 }

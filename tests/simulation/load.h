@@ -19,6 +19,7 @@ class Load {
   explicit Load(Shard& shard);
 
   void read_from(Host& host);
+  void start_writing();
   // Returns once no transfer is under way.
   void stop_writing() { writers_.clear(); }
   // Ends the run unless some are acknowledged that begin from now on.

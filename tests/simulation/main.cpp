@@ -20,6 +20,9 @@ int main(int count, char** arguments) {
   program.add_flag_callback(
       "--rollbacks", [&] { runs.play = simulation::play_rollbacks; },
       "Roll each shard back, in place of the usual acts");
+  program.add_flag_callback(
+      "--on-demand", [&] { runs.play = simulation::play_on_demand; },
+      "Restore each shard on demand before the usual acts");
   CLI11_PARSE(program, count, arguments);
 
   const Instant began = now();

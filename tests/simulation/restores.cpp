@@ -2,13 +2,42 @@
 
 #include <fmt/ranges.h>
 
+#include "node/config/repo_settings.h"
+#include "node/repository/origin_link.h"
 #include "repo/restore/incremental_check.h"
 #include "repo/upkeep/expire.h"
+#include "simulation/twin_restore.h"
 
 namespace tideline::simulation {
 namespace {
 
 constexpr Duration kPatience = 10s;
+
+void restore_through_power_cuts(Host& host, const std::string& what, const std::function<void()>& meanwhile,
+                                const std::function<Result<>()>& restore) {
+  const Promise<Result<>> restored;
+  const auto start = [&] {
+    world().scheduler.start(world().start_process(host.machine), "restore",
+                            [&] { restored.keep(restore()); });
+  };
+  start();
+  // A lease that is left behind would hold up the expiry that `meanwhile` runs.
+  for (Duration life = 1ms; !meanwhile && life < 2s && !restored.wait_until(deadline_in(life));
+       life += dice().between(Duration(), 2 * life)) {
+    world().cut_power(host.machine, true_time());
+    count("power cuts in restores");
+    start();
+  }
+  if (meanwhile) {
+    while (!host.disk().volume.find(host.config.data_dir) && !restored.wait_until(deadline_in(1ms))) {
+    }
+    host.machine.mounts.at("store").hung_until = true_time() + 3s;
+    meanwhile();
+  }
+  if (!restored.wait_until(deadline_in(60s))) broken("stuck", "restoring {} does not end", what);
+  must("restoring " + what, restored.get());
+  host.cut_power(0s);
+}
 
 }  // namespace
 
@@ -53,10 +82,7 @@ Result<> Restores::make_restore_point() {
   return {};
 }
 
-Host& restore_into_a_shard(Shard& shard, const std::string& name, const repo::RestoreTarget& target,
-                           const std::string& what, const std::function<void()>& meanwhile) {
-  tell("RESTORE {}", what);
-  count("restores");
+Host& add_lone_host(Shard& shard, const std::string& name) {
   Config config = shard.config_for("restored");
   config.shard = name;
   config.repo.clear();
@@ -64,40 +90,52 @@ Host& restore_into_a_shard(Shard& shard, const std::string& name, const repo::Re
   Host& host = *new Host(config.shard, config, shard.store);
   host.down_until = simulated::kForever;
   world().network.route_to(host.machine);
+  return host;
+}
 
-  const Promise<Result<>> restored;
-  const auto start = [&] {
-    world().scheduler.start(world().start_process(host.machine), "restore", [&] {
-      const auto repository = shard.repository();
-      repo::Progress progress;
-      const repo::RestorePlan plan = must("planning " + what, repo::plan_restore(*repository, target, {}));
-      // The power may have gone just after the last step.
-      const repo::RestoreOptions options{.cache_bytes = 16 * kMiB, .noting_bytes = 16 * kKiB, .reuse = true};
-      restored.keep(repo::restore(repository, plan, host.config.data_dir, options, progress, {}));
-      count("restores that kept pages", progress.kept != 0 ? 1 : 0);
-    });
-  };
-  start();
-  // A lease that is left behind would hold up the expiry that `meanwhile` runs.
-  for (Duration life = 1ms; !meanwhile && life < 2s && !restored.wait_until(deadline_in(life));
-       life += dice().between(Duration(), 2 * life)) {
-    world().cut_power(host.machine, true_time());
-    count("power cuts in restores");
-    start();
-  }
-  if (meanwhile) {
-    while (!host.disk().volume.find(host.config.data_dir) && !restored.wait_until(deadline_in(1ms))) {
-    }
-    host.machine.mounts.at("store").hung_until = true_time() + 3s;
-    meanwhile();
-  }
-  if (!restored.wait_until(deadline_in(60s))) broken("stuck", "restoring {} does not end", what);
-  must("restoring " + what, restored.get());
-  host.cut_power(0s);
-
-  must("registering", ShardStore(EtcdOptions()).create(ShardRecord::fresh(config.shard, {host.member()})));
+void found_lone_shard(Host& host) {
+  must("registering",
+       ShardStore(EtcdOptions()).create(ShardRecord::fresh(host.config.shard, {host.member()})));
   host.down_until = {};
+}
+
+Lsn restore_on_demand(Host& host, const Config& source, const repo::RestoreTarget& target, bool read_only) {
+  Lsn position;
+  restore_through_power_cuts(host, "on demand", {}, [&]() -> Result<> {
+    // The power may have gone just after the last step.
+    const Result<ControlState> state = Control::peek(host.config.data_dir);
+    if (state && state->origin && state->condition == Condition::kSound) return {};
+    const auto repository = TRY(repo::Repository::open(repository_options(source)));
+    const repo::RestorePlan plan = TRY(repo::plan_restore(*repository, target, {}, repo::Planning::kQuick));
+    position = plan.target;
+    return repo::restore_on_demand(repository, plan, host.config.data_dir, {origin_place(source), read_only},
+                                   {});
+  });
+  return position;
+}
+
+Host& restore_into_a_shard(Shard& shard, const std::string& name, const repo::RestoreTarget& target,
+                           const std::string& what, const std::function<void()>& meanwhile) {
+  tell("RESTORE {}", what);
+  count("restores");
+  Host& host = add_lone_host(shard, name);
+  restore_through_power_cuts(host, what, meanwhile, [&] {
+    const auto repository = shard.repository();
+    repo::Progress progress;
+    const repo::RestorePlan plan = must("planning " + what, repo::plan_restore(*repository, target, {}));
+    // The power may have gone just after the last step.
+    const repo::RestoreOptions options{.cache_bytes = 16 * kMiB, .noting_bytes = 16 * kKiB, .reuse = true};
+    Result<> restored = repo::restore(repository, plan, host.config.data_dir, options, progress, {});
+    count("restores that kept pages", progress.kept != 0 ? 1 : 0);
+    return restored;
+  });
+  // Only while the repository stands still do both get the same plan.
+  std::optional<TwinRestore> twin;
+  if (std::ranges::none_of(shard.hosts, &Host::up) && dice().one_in(4)) twin.emplace(host);
+
+  found_lone_shard(host);
   if (!eventually(30s, [&] { return host.serves(); })) broken("wrong restore", "{} does not serve", what);
+  if (twin) twin->compare(shard, target, what);
   return host;
 }
 

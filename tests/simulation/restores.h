@@ -7,6 +7,12 @@
 
 namespace tideline::simulation {
 
+// For a new shard of that name. It stays down until that is founded.
+Host& add_lone_host(Shard& shard, const std::string& name);
+void found_lone_shard(Host& host);
+// Into the folder of a host that is down, from the repository of `source`. Gives the target's position.
+Lsn restore_on_demand(Host& host, const Config& source, const repo::RestoreTarget& target, bool read_only);
+
 // Gives the one node of a new shard with that name, once it serves.
 Host& restore_into_a_shard(Shard& shard, const std::string& name, const repo::RestoreTarget& target,
                            const std::string& what, const std::function<void()>& meanwhile = {});

@@ -9,6 +9,7 @@ namespace tideline::simulation {
 // The whole of a run, on the stage that is set.
 [[noreturn]] void play_scenario();
 [[noreturn]] void play_rollbacks();
+[[noreturn]] void play_on_demand();
 // Tells what a node logs, and ends the run at a crash that no fault explains.
 void hear_report(Severity severity, std::string_view event, std::string_view message);
 

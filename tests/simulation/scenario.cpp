@@ -3,6 +3,7 @@
 
 #include "base/logging.h"
 #include "simulation/disasters.h"
+#include "simulation/filling.h"
 #include "simulation/mounts.h"
 #include "simulation/older_files.h"
 #include "simulation/rejoins.h"
@@ -23,6 +24,22 @@ class Scenario {
     for (Host& host : shard_.hosts) shard_.on_host(host);
   }
 
+  // The acts then meet a shard that lacks pages.
+  void restore_on_demand() {
+    await_health("the start");
+    Filling& filling = filling_.emplace(shard_, load_, faults_, restores_);
+    // Until it has a standby, the first node has the only copy.
+    load_.await_writes("a restore on demand");
+    {
+      const Task origin = start_task("origin", [&](const std::stop_token& stop) {
+        while (sleep_for(dice().between(0s, 2s), stop)) filling.inject_one();
+      });
+      storm();
+    }
+    filling.wait_out();
+    faults_.wait_out();
+  }
+
   void play() {
     await_health("the start");
     for (std::uint64_t acts = 1 + dice().below(2); acts > 0; --acts) {
@@ -36,6 +53,10 @@ class Scenario {
     }
     if (dice().one_in(4)) disturb_a_rejoin_and_compare();
     if (dice().one_in(10)) storm_on_wrong_mounts();
+    if (filling_) {
+      filling_->finish();
+      restores_.back_up(shard_.primary());  // Its archive does not go back to the beginning.
+    }
     if (dice().one_in(6)) return Disasters(shard_, load_, faults_, restores_, predicaments_).play_one();
     check_the_end();
   }
@@ -145,6 +166,7 @@ class Scenario {
   Restores restores_{shard_, load_};
   Commands commands_{shard_, restores_};
   Predicaments predicaments_{shard_, load_, faults_, commands_, restores_};
+  std::optional<Filling> filling_;
 };
 
 }  // namespace
@@ -156,6 +178,16 @@ void hear_report(Severity /*severity*/, std::string_view event, std::string_view
   if (event != "panic") return;
   if (host == nullptr || !host->failed_disk_explains(message)) broken("crash", "{}", message);
   host->kill(100ms);
+}
+
+void play_on_demand() {
+  divert_reports(hear_report);
+  direct([] {
+    Scenario scenario;
+    scenario.restore_on_demand();
+    scenario.play();
+    end_run();
+  });
 }
 
 void play_scenario() {

@@ -48,8 +48,29 @@ Shard::Shard()
        settings.cache_size / kMiB, settings.redo_distance / kMiB, to_seconds(settings.redo_time),
        settings.standby_log_limit, to_seconds(settings.failover_timeout));
 
+  for (int left = one_of({3, 3, 3, 4, 5}); left > 0; --left) add_host();
+  found();
+}
+
+void Shard::found_anew() {
+  origin = std::make_shared<simulated::Disk>();
+  origin->latency = dice().spread(500us, 10ms);
+  world().scheduler.process().machine->mounts["origin"].disk = origin;
+  for (Host& host : hosts) {
+    host.cut_power(1000h);
+    host.replace_folder({});
+    host.machine.mounts["origin"].disk = origin;
+  }
+  pass(5s);  // For what was under way.
+  origin->volume = store->volume.copy();
+  store->volume = {};
+  etcd.go_back_to({});
+  found();
+}
+
+void Shard::found() {
   std::vector<Member> founders;
-  for (int left = one_of({3, 3, 3, 4, 5}); left > 0; --left) founders.push_back(add_host().member());
+  std::ranges::transform(hosts, std::back_inserter(founders), &Host::member);
   id_ =
       must("registering", ShardStore(EtcdOptions()).create(ShardRecord::fresh(settings.shard, founders))).id;
 }
@@ -70,6 +91,7 @@ Host& Shard::add(const std::string& machine_name, Config config) {
   host.machine.cpus = one_of({1, 2, 4});
   host.machine.clock = {.start = dice().between(1min, 100h), .rate = one_of({1.0, 1.0, 1.0, 0.9, 1.1})};
   host.disk().latency = dice().between(300us, 1ms);
+  if (origin) host.machine.mounts["origin"].disk = origin;
   if (on_host) on_host(host);
   return host;
 }

@@ -23,6 +23,9 @@ class Shard {
   // Another machine with the same name and settings, and an empty disk.
   Host& add_double(const Host& original);
   [[nodiscard]] Config config_for(const std::string& name);
+  // Its machines go down and lose their disks, and are registered as a new shard. The repository moves to
+  // `origin`.
+  void found_anew();
 
   [[nodiscard]] const ShardRecord& record() const { return etcd.newest_records.at(settings.shard); }
   [[nodiscard]] std::vector<Host*> members();
@@ -34,6 +37,7 @@ class Shard {
 
   EtcdServer& etcd = EtcdServer::start();
   const std::shared_ptr<simulated::Disk> store;
+  std::shared_ptr<simulated::Disk> origin;
   Config settings;
   std::deque<Host> hosts;
   Ledger ledger;
@@ -43,6 +47,7 @@ class Shard {
 
  private:
   Host& add(const std::string& machine_name, Config config);
+  void found();
 
   const bool zoned_ = dice().one_in(2);
   std::size_t addresses_ = 0;

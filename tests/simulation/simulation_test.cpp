@@ -32,6 +32,11 @@ TEST(Simulation, RollsARunningShardBack) {
   EXPECT_EQ(expect_to_pass(runs).size(), runs.count);
 }
 
+TEST(Simulation, KeepsThePromisesWhilePagesAreAbsent) {
+  const Runs runs{.count = kSanitized ? 2 : 20, .play = play_on_demand};
+  EXPECT_EQ(expect_to_pass(runs).size(), runs.count);
+}
+
 TEST(Simulation, RepeatsASeedExactly) {
   const Runs runs{.first_seed = 1001, .count = kSanitized ? 2 : 20, .twice = true};
   EXPECT_EQ(expect_to_pass(runs).size(), runs.count);

@@ -96,8 +96,9 @@ void add_work(Metrics& metrics, const NodeStatus& status, const Holdups& holdups
   };
   std::uint64_t of_backups = 0;
   for (const auto& [id, work] : status.running_backups) of_backups += left(work);
-  for (const auto& [work, bytes] :
-       {std::pair{"backup", of_backups}, {"repair", left(status.copy.value_or(WorkProgress()))}})
+  for (const auto& [work, bytes] : {std::pair{"backup", of_backups},
+                                    {"repair", left(status.copy.value_or(WorkProgress()))},
+                                    {"restore", status.read_only ? 0 : status.pages.absent_bytes}})
     metrics.add("copy_left_bytes", "What running work has yet to copy.", bytes, Label{"work", work});
 }
 

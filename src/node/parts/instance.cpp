@@ -19,7 +19,10 @@ constexpr int kTimeoutsInDeadlock = 5;
 Result<std::unique_ptr<Instance>> Instance::open(const Config& config, Storage& storage,
                                                  InstanceLinks links) {
   trim_heap();  // A repair may have read all page versions.
-  auto cache = TRY(PageCache::open(storage.control(), storage.log(), page_options(config)));
+  PageOptions options = page_options(config);
+  options.origin = &storage.origin();
+  links.read_only = storage.control().state().is_read_only();
+  auto cache = TRY(PageCache::open(storage.control(), storage.log(), options));
   storage.discarded_rows.await_pages();  // The cache reads its patches meanwhile.
   return std::make_unique<Instance>(config, std::move(cache), std::move(links));
 }
@@ -34,7 +37,8 @@ Instance::Instance(const Config& config, std::unique_ptr<PageCache> cache, Insta
       database_(*cache_, {.standby_hold_time = config.standby_hold_time,
                           .standby_hold_bytes = config.standby_hold_log,
                           .history_window = config.history_window,
-                          .admit_write = [this](bool frees_space) { return admit_write(frees_space); }}) {}
+                          .admit_write = [this](bool frees_space) { return admit_write(frees_space); },
+                          .background_clean_up = !links_.read_only}) {}
 
 Instance::~Instance() { interrupt(); }
 
@@ -66,6 +70,7 @@ std::optional<Error> Instance::failure(Pages pages) const {
 }
 
 Result<> Instance::admit_write(bool frees_space) const {
+  if (refuses_writes_) return fail(ErrorCode::kReadOnly, "cannot write in a read-only copy");
   TRY(cache_->log().await_buffer_room());
   return frees_space ? cache_->log().admit_deletion() : cache_->log().admit();
 }
@@ -74,6 +79,7 @@ Result<> Instance::open_sql() {
   if (sql_) return {};
   sql::EngineOptions options{.shut_out_last_release = links_.shut_out_last_release, .slots = &slots_};
   options.temporary_dir = config_.data_dir / data_folder::kTemporary;
+  options.read_only = links_.read_only;
   options.commit_times = &commit_times_;
   options.slow_statement_time = config_.slow_statement_time;
   options.query_memory_bytes =
@@ -120,6 +126,7 @@ Result<> Instance::promote(LogSender& sender, const ShardRecord& record) {
   TRY(open_sql());
   const std::string verifier = ScramVerifier::from_password(config_.superuser_password.value).to_string();
   TRY(sql_->bootstrap(config_.superuser, verifier, record.id));
+  refuses_writes_ = links_.read_only;  // Only now, as the copy has a password of its own.
   return slots_.lead(
       {.shard_id = record.id,
        .timeline = cache_->log().history().newest(),

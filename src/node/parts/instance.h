@@ -25,6 +25,7 @@ struct InstanceLinks {
   changes::SlotLinks slots;
   // Whether a damaged page will be mended once replay has ended.
   std::function<bool()> mends_after_replay = [] { return false; };
+  bool read_only = false;  // See Origin.
 };
 
 // For the role thread. Once it serves, other threads may use its parts through a loan.
@@ -75,6 +76,7 @@ class Instance {
   const Config& config_;
   const InstanceLinks links_;
   std::atomic<LogSender*> sender_ = nullptr;
+  std::atomic<bool> refuses_writes_ = false;
   Histogram commit_times_;
   mutable Mutex mutex_;
   std::vector<PageId> noted_damage_;  // Guarded by mutex_.

@@ -97,6 +97,8 @@ struct NodeStatus {
   std::string expiry_error;                    // Why the last scheduled expiry failed, if it did.
   std::string repository_error;                // Why the last look failed, if it did.
   PageStatistics pages{};
+  bool read_only = false;
+  std::string fetch_error;  // See OriginLink::trouble().
   KeptStatistics kept_log;
   std::uint64_t sessions = 0;
   Histogram::Counts commit_times;

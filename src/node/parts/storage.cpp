@@ -113,6 +113,7 @@ void Storage::describe_locked(NodeReport& report) {
   report.archived = archived();
   report.knows_archive = archive_marked_;
   report.needs = needs_;
+  report.lacks_pages = control_->state().lacks_pages();
   if (frozen_) {
     report.history = frozen_->history;
     report.end = frozen_->end;

@@ -10,6 +10,7 @@
 #include "log/log.h"
 #include "node/common/lender.h"
 #include "node/config/config.h"
+#include "node/repository/origin_link.h"
 #include "repair/data_folder.h"
 #include "runtime/sync.h"
 #include "shard/election.h"
@@ -25,6 +26,8 @@ class Storage final : public DataFolder {
   ~Storage() override { Storage::close_log(); }
 
   [[nodiscard]] Control& control() const override { return *control_; }
+  // From any thread.
+  [[nodiscard]] OriginLink& origin() { return origin_; }
 
   [[nodiscard]] Result<> open_log() override;
   void close_log() override;
@@ -75,6 +78,7 @@ class Storage final : public DataFolder {
 
   const Config& config_;
   const std::unique_ptr<Control> control_;
+  OriginLink origin_{config_, *control_};
   std::unique_ptr<Log> log_;
   Retention::Hold shard_hold_;
   Lender<Log> log_lender_;

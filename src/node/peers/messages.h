@@ -24,6 +24,7 @@ enum class Request : MessageType {
   kStopWrites = 23,     // The name of a node that prepares a rollback; gives nothing. See write_stop.h.
   kTally = 30,          // Gives repo::Tally::known(), whether it may make a repository, and Home::state().
   kSettings = 31,       // See SettingsKeeper::answer().
+  kOrigin = 40,         // Gives an Origin; see roles/shared_origin.h.
   kSlots = 50,          // See changes::SlotService::answer().
 };
 

@@ -7,6 +7,7 @@
 #include "node/peers/standbys.h"
 #include "node/roles/copies.h"
 #include "node/roles/page_sources.h"
+#include "node/roles/shared_origin.h"
 #include "repair/executor.h"
 #include "runtime/backoff.h"
 #include "runtime/fault.h"
@@ -66,6 +67,7 @@ class Follower {
     leader_ = *leader;
     while (true) {
       TRY(connect());
+      if (TRY(share_origin())) continue;
       const RepairPlan plan = TRY(choose());
       storage_.make_room(
           std::min({plan.fork, primary_.needed_by_others, primary_.archived.value_or(Lsn::max())}));
@@ -75,6 +77,22 @@ class Follower {
         return fail(ErrorCode::kUnavailable, "waiting for the timeline of {} to be recorded", leader_.name);
       TRY(plan.follows_rollback ? follow_rollback(plan) : repair(plan));
     }
+  }
+
+  // Gives whether it did, and so must connect anew.
+  Result<bool> share_origin() {
+    const RepairFacts known = facts();
+    if (!primary_lacks_pages_ || known.log_end != Lsn() || known.state.condition != Condition::kSound ||
+        known.resync != ResyncCause::kNone)
+      return false;
+    TRY(while_preparing([&]() -> Result<> {
+      const std::optional<Origin> origin = TRY(ask_for_origin(storage_, links_, leader_, turn_.stop));
+      if (!origin) return {};
+      disconnect();
+      service_.close_instance(NodeState::kCatchingUp, "restoring on demand, like its primary");
+      return take_on_origin(storage_, *origin, primary_);
+    }));
+    return receiver_ == nullptr;
   }
 
   Result<> follow_rollback(const RepairPlan& plan) {
@@ -163,6 +181,7 @@ class Follower {
     if (!leader.needs.empty()) storage_.set_needs(leader.needs);
     standing_.led_under(leader.record_generation);
     primary_in_doubt_ = leader.monitor_broken;
+    primary_lacks_pages_ = leader.lacks_pages;
   }
 
   RepairFacts facts() const {
@@ -493,6 +512,7 @@ class Follower {
   std::atomic<bool> primary_in_doubt_ = false;
   bool cache_is_cold_ = service_.instance() == nullptr;  // A warm one is worth more than a copy saves.
   bool primary_is_damaged_ = false;  // It had no sound copy of a page that the last repair asked for.
+  bool primary_lacks_pages_ = false;
   std::optional<RepairPlan> by_pages_;
   role::Parted parting_;
   std::optional<Error> lost_;  // Why the last stream ended.

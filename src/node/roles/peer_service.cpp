@@ -4,6 +4,7 @@
 #include "node/roles/copies.h"
 #include "node/roles/identity.h"
 #include "node/roles/leader.h"
+#include "node/roles/shared_origin.h"
 #include "node/watches/disk_trial.h"
 #include "node/watches/processor_trial.h"
 #include "runtime/fault.h"
@@ -94,6 +95,8 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
         return fail(ErrorCode::kUnavailable, "{} does not serve", links.config.name);
       return instance->slots().answer(message.payload, EitherStop(stop, instance.recalled()).token());
     }
+    case Request::kOrigin:
+      return offer_origin(storage);
     case Request::kSettings:
       return links.settings.answer(message.payload);
     case Request::kTally: {

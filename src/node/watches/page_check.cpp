@@ -92,7 +92,7 @@ void PageCheck::run(const std::stop_token& stop) {
   std::optional<std::uint64_t> step;
   Instant next_recheck;
   for (Instant due = now(); rest(std::min(interval / static_cast<std::int64_t>(steps), kLongestGap), stop);) {
-    if (!standing_.view().serving()) continue;
+    if (!standing_.view().serving() || storage_.control().state().lacks_pages()) continue;
     steps = storage_.control().state().page_count / kStepPages + 1;
     if (now() >= next_recheck) {
       next_recheck = now() + std::min(interval, kLongestGap);

@@ -8,6 +8,7 @@
 #include "repo/archive/archive_stretches.h"
 #include "repo/backup/backup_pages.h"
 #include "repo/restore/reader_lease.h"
+#include "repo/restore/restore_folder.h"
 #include "repo/restore/resume_point.h"
 #include "repo/restore/used_folder.h"
 #include "runtime/fault.h"
@@ -68,11 +69,8 @@ class Restore {
 
   Result<> run() {
     TRY(hold(plan_.needs_from()));
-    TRY(check_restore_folder(data_dir_, options_));
-    control_ = TRY(Control::open(data_dir_));
-    TRY(check_state(control_->state(), data_dir_, options_));
-    // From now on no node takes it for a new folder.
-    if (control_->state() == ControlState()) TRY(mark_unfinished());
+    control_ = TRY(open_restore_folder(data_dir_, options_));
+    if (control_->state() == ControlState()) TRY(mark_restore_unfinished(*control_, plan_.target));
     for (const BackupInfo& backup : plan_.backups) TRY(pages_.add(backup.id));
     ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, plan_.archive_history, stop_));
 
@@ -140,27 +138,17 @@ class Restore {
     return {};
   }
 
-  Result<> mark_unfinished() {
-    return control_->update([&](ControlState& state) {
-      state = {.condition = Condition::kUnusable,
-               .unusable_because = std::string(kUnfinished),
-               .consistency_point = plan_.target};
-    });
-  }
-
   // In this order, so that wherever it stops, the folder is as it was or has no resume point that misleads.
   Result<> claim_folder(SliceProgress& kept) {
     const auto slices = std::ranges::count_if(kept.slices, &std::optional<Lsn>::has_value);
     if (slices == 0) kept = {};
     progress_.kept = std::min(slices * kept.slice_pages * kPageBytes, plan_.page_bytes);
     if (slices == 0 || !is_ours(control_->state())) TRY(ResumePoint::remove(data_dir_));
-    TRY(mark_unfinished());
+    TRY(mark_restore_unfinished(*control_, plan_.target));
     if (slices == 0) TRY(remove_contents(data_dir_ / data_folder::kPages));
     files_ = TRY(PageFiles::open(*control_, 0));
     if (slices != 0) TRY(store_progress(kept));
-    TRY(remove_contents(data_dir_ / data_folder::kLog));
-    for (const char* name : data_folder::kRemovedByRestore) TRY(remove_tree(data_dir_ / name));
-    return sync_directory(data_dir_);
+    return remove_all_but_pages(data_dir_);
   }
 
   Result<> store_progress(const SliceProgress& standing) const {
@@ -200,12 +188,7 @@ class Restore {
     // First, so that a finished folder never looks as if it could be carried on. A crash just here starts
     // over.
     TRY(ResumePoint::remove(data_dir_));
-    return control_->update([&](ControlState& state) {
-      state.consistency_point = plan_.target;
-      state.page_count = page_count;
-      state.condition = Condition::kSound;
-      state.unusable_because.clear();
-    });
+    return mark_restore_finished(*control_, page_count);
   }
 
   const std::shared_ptr<Repository> repository_;
@@ -245,6 +228,36 @@ Result<> check_restore_folder(const Path& data_dir, const RestoreOptions& option
   Path nearest = data_dir;
   while (!nearest.empty() && !path_exists(nearest)) nearest = nearest.parent_path();
   return check_read_and_write(nearest.empty() ? "." : nearest);
+}
+
+Result<std::unique_ptr<Control>> open_restore_folder(const Path& data_dir, const RestoreOptions& options) {
+  TRY(check_restore_folder(data_dir, options));
+  auto control = TRY(Control::open(data_dir));
+  TRY(check_state(control->state(), data_dir, options));
+  return control;
+}
+
+Result<> mark_restore_unfinished(Control& control, Lsn target, const std::optional<Origin>& origin) {
+  return control.update([&](ControlState& state) {
+    state = {.condition = Condition::kUnusable,
+             .unusable_because = std::string(kUnfinished),
+             .consistency_point = target,
+             .origin = origin};
+  });
+}
+
+Result<> remove_all_but_pages(const Path& data_dir) {
+  TRY(remove_contents(data_dir / data_folder::kLog));
+  for (const char* name : data_folder::kRemovedByRestore) TRY(remove_tree(data_dir / name));
+  return sync_directory(data_dir);
+}
+
+Result<> mark_restore_finished(Control& control, std::uint64_t page_count) {
+  return control.update([&](ControlState& state) {
+    state.page_count = page_count;
+    state.condition = Condition::kSound;
+    state.unusable_because.clear();
+  });
 }
 
 Result<> restore(const std::shared_ptr<Repository>& from, const RestorePlan& plan, const Path& data_dir,

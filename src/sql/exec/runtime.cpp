@@ -242,6 +242,8 @@ void Runtime::require_unused(const Table& table, std::string_view action) {
 }
 
 void Runtime::require_writable(std::string_view action) const {
+  if (services.read_only) [[unlikely]]
+    throw SqlError(sqlstate::kReadOnlyTransaction, "cannot execute {} in a read-only copy", action);
   if (!is_read_only()) [[likely]]
     return;
   throw SqlError(sqlstate::kReadOnlyTransaction, "cannot execute {} in a read-only transaction", action)

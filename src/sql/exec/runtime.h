@@ -37,6 +37,7 @@ struct Services {
   Workspace workspace;
   std::vector<RowListenerSource> row_listeners;   // Fixed before any statement is planned.
   std::atomic<bool> has_dropped_columns = false;  // Or had. Until then, ColumnEraser need not look.
+  bool read_only = false;                         // See EngineOptions.
   std::shared_ptr<routine::Programs> programs = routine::make_programs(workspace.budget);
 };
 

@@ -1,0 +1,84 @@
+#include "pages/fetcher.h"
+
+#include "base/memory.h"
+#include "pages/frame.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::size_t kMostThreads = 64;
+// The fetch itself goes on, so a later try may find it done.
+constexpr Duration kPatience = 20s;
+constexpr Duration kLookGap = 20ms;
+// A start reads most of these, one after another.
+constexpr std::uint64_t kWellKnownPages = 32;
+
+}  // namespace
+
+Fetcher::Fetcher(AbsentPages& absent, PageOrigin& origin, std::stop_token interruption)
+    : absent_(absent), origin_(origin), interruption_(std::move(interruption)) {
+  absent_.fetch_with(std::bind_front(&Fetcher::fetch, this));
+}
+
+Result<> Fetcher::fetch(std::vector<PageId> pages) {
+  if (number_of(pages.front()) < kWellKnownPages) {
+    for (std::uint64_t page = 0; page < kWellKnownPages; ++page) pages.push_back(PageId{page});
+    sort_and_deduplicate(pages);
+  }
+  const auto request = std::make_shared<Request>(std::move(pages));
+  {
+    const MutexLock lock(mutex_);
+    queue_.push_back(request);
+    if (idle_ < queue_.size() && threads_.size() < kMostThreads)
+      threads_.push_back(start_task("page-fetcher", std::bind_front(&Fetcher::run, this)));
+    requested_.notify_one();
+  }
+  return await(*request);
+}
+
+Result<> Fetcher::await(const Request& request) const {
+  const auto failure = [&](std::string_view why) {
+    return fail(ErrorCode::kIo, "page {} has not been restored yet, and cannot be fetched: {}",
+                number_of(request.pages.front()), why);
+  };
+  const Waiting waiting(Wait::kRead);
+  for (const Instant deadline = now() + kPatience; !request.outcome.wait_until(now() + kLookGap);) {
+    if (interruption_.stop_requested()) return fail(ErrorCode::kStopped, "the page cache is closing");
+    if (const auto check_interrupt = Reading::of_this_task().check_interrupt.lock())
+      TRY((*check_interrupt)());
+    if (now() > deadline) return failure("the repository has not answered in time");
+  }
+  const Result<> outcome = request.outcome.get();
+  return outcome ? outcome : failure(outcome.error().message);
+}
+
+Result<> Fetcher::serve(const std::vector<PageId>& pages, const std::stop_token& stop) {
+  const AlignedBuffer buffer(pages.size() * kPageBytes, AlignedBuffer::Pages::kSmall);
+  std::vector<PageId> wanted;
+  std::vector<PageBuffer> fetched;
+  for (const PageId page : pages) {
+    if (!TRY(absent_.is_absent(page))) continue;
+    wanted.push_back(page);
+    fetched.push_back({page, buffer.data() + fetched.size() * kPageBytes});
+  }
+  if (wanted.empty()) return {};
+  TRY(origin_.read(wanted, buffer.span(), stop));
+  return absent_.store(fetched);
+}
+
+void Fetcher::run(const std::stop_token& stop) {
+  set_disk_urgency(Urgency::kMiss);
+  MutexLock lock(mutex_);
+  while (true) {
+    ++idle_;
+    if (!requested_.wait(lock, stop, [this]() REQUIRES(mutex_) { return !queue_.empty(); })) return;
+    --idle_;
+    const std::shared_ptr<Request> request = queue_.front().lock();
+    queue_.pop_front();
+    lock.unlock();
+    if (request) request->outcome.keep(serve(request->pages, stop));
+    lock.lock();
+  }
+}
+
+}  // namespace tideline

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+
+#include "pages/absent_pages.h"
+#include "pages/page_origin.h"
+#include "runtime/promise.h"
+#include "runtime/task.h"
+
+namespace tideline {
+
+// Fetches the absent pages that readers of the files need. It has threads of its own, so a session that waits
+// holds up no other, and heeds a cancel. A failure is always kIo, since it says nothing about this node.
+class Fetcher {
+ public:
+  // Waits end once `interruption` is requested.
+  Fetcher(AbsentPages& absent, PageOrigin& origin, std::stop_token interruption);
+
+ private:
+  struct Request {
+    std::vector<PageId> pages;
+    Promise<Result<>> outcome;
+  };
+
+  Result<> fetch(std::vector<PageId> pages);
+  Result<> await(const Request& request) const;
+  Result<> serve(const std::vector<PageId>& pages, const std::stop_token& stop);
+  void run(const std::stop_token& stop);
+
+  AbsentPages& absent_;
+  PageOrigin& origin_;
+  const std::stop_token interruption_;
+
+  Mutex mutex_;
+  CondVar requested_;
+  std::deque<std::weak_ptr<Request>> queue_ GUARDED_BY(mutex_);  // Their askers may give up.
+  std::size_t idle_ GUARDED_BY(mutex_) = 0;
+  std::vector<Task> threads_ GUARDED_BY(mutex_);
+};
+
+}  // namespace tideline
