@@ -73,6 +73,14 @@ def load(jobs):
         run.result()
 
 
+def has_frames(shard):
+    def is_framed(path):
+        with path.open("rb") as stored:
+            return stored.read(9) == b"TLOBJECT\2"
+
+    return any(map(is_framed, [*shard.dir.glob("repo/log/*/*/*"), *shard.dir.glob("repo/backups/*/pages/*")]))
+
+
 @pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
 def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, monkeypatch):
     with monkeypatch.context() as released:
@@ -103,7 +111,10 @@ def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, monkeypat
         for name in shard.standbys():
             refusal = shard.heard("rollback", name, "--to-name", "mixed", "--dry-run")
             assert "runs 0.4.0; upgrade it" in refusal.stderr
-        for name in ("n2", "n3", "n2"):
+        shard.run("switchover", "--to", "n2")
+        assert "runs 0.4.0; upgrade it" in shard.heard("node", "finish-upgrade").stderr
+        settle()
+        for name in ("n3", "n2"):
             shard.run("switchover", "--to", name)
             settle()
         shard.kill("n2")
@@ -112,6 +123,9 @@ def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, monkeypat
         settle()
         upgrade("n1")
         upgrade("n3")
+        assert not has_frames(shard)
+        shard.run("node", "finish-upgrade")
+        eventually("a chunk has frames", lambda: has_frames(shard))
 
     payments.check(anywhere)
     shard.await_archive()

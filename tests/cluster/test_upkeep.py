@@ -82,3 +82,21 @@ def test_compare_finds_a_page_altered_on_disk_and_resync_repairs_it(new_shard):
         shard.run("compare")
     shard.kill("n3")
     assert "n3 is down" in shard.refusal("compare")
+
+
+def test_a_pin_is_shown_and_holds_expiry_until_it_is_released(new_shard):
+    shard = new_shard().up(standbys=0)
+    for table in "ab":
+        shard.sql(f"CREATE TABLE {table} (id int PRIMARY KEY)")
+        shard.run("backup", "create")
+    pin = "00000000000000ab"
+    (shard.dir / "repo/pins").mkdir()
+    (shard.dir / f"repo/pins/{1:016x}-{pin}").touch()
+    assert pin in shard.run("backup", "expire", "--keep", "1").stdout
+    assert pin in shard.run("status").stdout
+    assert pin in shard.run("backup", "list").stdout
+    assert [backup["pins"] for backup in shard.json("backup", "list")] == [[pin], [pin]]
+    assert "there is no pin" in shard.heard("backup", "unpin", "ab").stderr
+    shard.run("backup", "unpin", pin)
+    shard.run("backup", "expire", "--keep", "1")
+    assert len(shard.json("backup", "list")) == 1

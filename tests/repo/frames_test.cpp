@@ -1,7 +1,7 @@
 #include "repo/backup/piece_order.h"
 #include "repo/fixture.h"
 #include "repo/restore/past_moment.h"
-#include "repo/runs/run_reader.h"
+#include "repo/runs/run_building.h"
 #include "repo/store/codec.h"
 #include "support/fuzz.h"
 
@@ -165,6 +165,35 @@ TEST(RunFormat, WhateverHeadLoadsHasItsPartsInOrder) {
     EXPECT_TRUE(std::ranges::is_sorted(loaded->parts, {}, &repo::Run::Part::last_page));
     EXPECT_FALSE(zones_of({loaded}, 20, 0).empty());
   }
+}
+
+TEST(RunFormat, LargeRunsAreMergedInZonesAndReadAcrossTheirParts) {
+  constexpr std::uint64_t kChanges = 1500;
+  Runs runs;
+  std::vector<Bytes> lists;
+  for (std::uint64_t age = 0; age < 3; ++age) {
+    Bytes edit;
+    append_run(edit, 2000 * age, Bytes(4000, static_cast<char>('a' + age)));
+    lists.emplace_back();
+    for (std::uint64_t i = 0; i < kChanges; ++i)
+      PageChange{{PageId{i * (age + 2)}, 1, false, edit}, Lsn(age + 1)}.encode(lists.back());
+    repo::Run run{.name = {{Lsn(age), Lsn(age + 1)}}};
+    must(run.append(lists.back(), {}));
+    runs.push_back(std::make_shared<repo::Run>(run));
+  }
+  const auto merged = std::make_shared<repo::Run>(repo::Run{.name = {{Lsn(), Lsn(3)}}});
+  must(merge_runs(runs, *merged, {}));
+  EXPECT_GT(merged->parts.size(), 3U);
+
+  std::vector<PageRange> wanted;
+  for (std::uint64_t first = 3; first < 5 * kChanges; first += 7) wanted.push_back({PageId{first}, 4});
+  Bytes expected;
+  for_each_change(merge_changes(lists), [&](const PageChange& change) {
+    if (number_of(change.edit.page) % 7 >= 3) change.encode(expected);
+  });
+  FetchCache cache(0);
+  EXPECT_TRUE(must(read_changes(runs, wanted, cache, {})) == expected);
+  EXPECT_TRUE(must(read_changes({merged}, wanted, cache, {})) == expected);
 }
 
 TEST(PastMoment, WhateverDecodesNamesOnlyBackups) {

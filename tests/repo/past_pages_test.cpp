@@ -136,6 +136,7 @@ TEST(PastPages, AreThoseOfAPlainRestoreAtAnyTarget) {
   for (const bool incremental : {false, true}) {
     shard.work(110);
     shard.back_up({.incremental = incremental});
+    shard.settle();
     shard.make_runs();  // This one must read back what the last had only in memory.
   }
   shard.work(110);
@@ -211,6 +212,19 @@ TEST(PastPages, OpeningReadsFewRunsAndOnlyTheLastLog) {
   must(cover.open({}));
   EXPECT_GT(shard.runs(kShortRuns.run_bytes).size(), 18U);
   EXPECT_LE(cover.runs().size(), 7U);
+}
+
+TEST(PastPages, ManyRunsOfTheirOwnAreMergedOnDisk) {
+  RunShard shard;
+  const Lsn end = shard.work(4);
+  shard.archiver.reset();
+  ChunkFinder archive(*shard.repository, shard.first.log->history());
+  FetchCache cache(kMiB);
+  RunCover cover(archive, cache, {Lsn(), end}, shard.dir.path() / "scratch", kMiB, end.offset() / 600);
+  must(cover.open({}));
+  EXPECT_LT(cover.runs().size(), 32U);
+  const PageRange all{PageId{0}, kPages};
+  EXPECT_TRUE(must(cover.changes({&all, 1}, {})) == must(changes_in_archive(archive, {Lsn(), end}, 1, {})));
 }
 
 TEST(PastPages, TheLogStandsInForRunsThatAreLostOrDamaged) {

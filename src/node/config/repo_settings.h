@@ -24,7 +24,13 @@ namespace tideline {
 }
 
 [[nodiscard]] inline repo::ArchiveOptions archive_options(const Config& config) {
-  return {.max_delay = config.archive_interval, .is_large = txn::CommitSummary::is_large};
+  repo::ArchiveOptions options{.max_delay = config.archive_interval,
+                               .is_large = txn::CommitSummary::is_large};
+  if (config.log_segment != 0) {  // Simulations write little log.
+    options.run_bytes = config.log_segment;
+    options.runs_merged = 3;
+  }
+  return options;
 }
 
 [[nodiscard]] inline repo::ScheduleOptions schedule_options(const Config& config) {

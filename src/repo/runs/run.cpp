@@ -18,6 +18,7 @@ std::string length_folder(std::uint64_t length) {
 
 std::string group_folder(std::uint64_t length, Lsn from) {
   const std::uint64_t group = length * kRunsInGroup;
+  CHECK(group != 0);
   return length_folder(length) + '/' + numbered_name<1>({from.offset() / group * group});
 }
 

@@ -5,7 +5,7 @@
 namespace tideline::repo {
 namespace {
 
-constexpr std::uint64_t kZoneBytes = 7 * kMiB;
+constexpr std::uint64_t kZoneBytes = 11 * kMiB;
 constexpr std::size_t kZonesAtOnce = 3;  // They mostly wait for S3.
 constexpr std::uint64_t kDirectoryMemoryBytes = 32 * kMiB;
 

@@ -5,7 +5,6 @@
 namespace tideline::repo {
 namespace {
 
-constexpr ArchiveOptions kOwnRuns;
 constexpr std::size_t kOwnRunsAtOnce = 3;
 constexpr std::size_t kChunksAtOnce = 8;
 constexpr std::size_t kHeadsAtOnce = 32;
@@ -88,7 +87,7 @@ Result<Runs> RunCover::cover(Stretch stretch, std::span<const std::uint64_t> len
 }
 
 Result<Runs> RunCover::make_own(Stretch stretch, const std::stop_token& stop) {
-  const std::vector<Stretch> parts = stretch.split(kOwnRuns.run_bytes);
+  const std::vector<Stretch> parts = stretch.split(own_run_bytes_);
   Runs runs(parts.size());
   TRY(parallel_for("make-runs", kOwnRunsAtOnce, parts.size(), [&](std::size_t i) -> Result<> {
     const Bytes list = TRY(changes_in_archive(archive_, parts[i], kChunksAtOnce, stop));
@@ -106,7 +105,7 @@ Result<Runs> RunCover::make_own(Stretch stretch, const std::stop_token& stop) {
 Result<Runs> RunCover::merge_own(const Runs& runs, const std::stop_token& stop) {
   Runs fewer;
   for (std::span rest(runs); !rest.empty();) {
-    const auto group = rest.first(std::min(rest.size(), kOwnRuns.runs_merged));
+    const auto group = rest.first(std::min(rest.size(), ArchiveOptions().runs_merged));
     rest = rest.subspan(group.size());
     Run merged = TRY(new_own({group.front()->name.stretch.from, group.back()->name.stretch.to}, UINT64_MAX));
     TRY(merge_runs({group.begin(), group.end()}, merged, stop));

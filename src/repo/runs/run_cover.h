@@ -10,11 +10,13 @@ namespace tideline::repo {
 class RunCover {
  public:
   // Its own runs stay in memory up to `memory_bytes`. The rest go to the folder `scratch`, which it removes.
-  RunCover(ChunkFinder& archive, FetchCache& cache, Stretch stretch, Path scratch, std::uint64_t memory_bytes)
+  RunCover(ChunkFinder& archive, FetchCache& cache, Stretch stretch, Path scratch, std::uint64_t memory_bytes,
+           std::uint64_t own_run_bytes = ArchiveOptions().run_bytes)
       : archive_(archive),
         cache_(cache),
         stretch_(stretch),
         scratch_folder_(std::move(scratch)),
+        own_run_bytes_(own_run_bytes),
         spare_bytes_(memory_bytes) {}
   RunCover(const RunCover&) = delete;
   RunCover& operator=(const RunCover&) = delete;
@@ -37,6 +39,7 @@ class RunCover {
   FetchCache& cache_;
   const Stretch stretch_;
   const Path scratch_folder_;
+  const std::uint64_t own_run_bytes_;
   std::vector<std::uint64_t> lengths_;
 
   mutable Mutex mutex_;

@@ -1,6 +1,7 @@
 #include "repo/runs/run_maker.h"
 
 #include <map>
+#include <ranges>
 
 #include "base/logging.h"
 #include "repo/runs/run_building.h"
@@ -10,9 +11,11 @@ namespace tideline::repo {
 namespace {
 
 constexpr std::size_t kLevels = 4;
-constexpr std::size_t kShortestAtOnce = 3;  // At peak five a second are due, and each waits for two puts.
+constexpr std::size_t kShortestAtOnce = 8;  // At peak five a second are due, and each waits for three puts.
 constexpr std::size_t kChunksAtOnce = 2;
-constexpr std::uint64_t kMostHeldBytes = 96 * kMiB;
+constexpr std::uint64_t kReadingBytes = kChunksAtOnce * 2 * ArchiveOptions().chunk_bytes;
+constexpr std::uint64_t kMostHeldBytes = 96 * kMiB;      // Of lists that wait for their run.
+constexpr std::uint64_t kMostWorkingBytes = 256 * kMiB;  // Of the shortest runs that are being made.
 constexpr std::uint64_t kRunsTakenOver = 8;  // Of each length, that an earlier archiver may have left undone.
 
 class RunMaker final : public ArchiveFollower {
@@ -30,9 +33,11 @@ class RunMaker final : public ArchiveFollower {
     for (const Stretch stretch : Stretch{start, start + records.size()}.split(lengths_.front())) {
       Result<Bytes> list = list_changes(records, start, stretch);
       const MutexLock lock(mutex_);
-      if (!list || held_bytes_ >= kMostHeldBytes) return;
-      held_bytes_ +=
-          held_.emplace(stretch.from, Held{stretch, *std::move(list)}).first->second.memory_bytes();
+      if (!list || held_bytes_ >= kMostHeldBytes + kMiB) return;
+      Held held{stretch, list->size()};
+      if (held_bytes_ + list->capacity() <= kMostHeldBytes) held.list = *std::move(list);
+      held_bytes_ += held.memory_bytes();
+      held_.emplace(stretch.from, std::move(held));
     }
   }
 
@@ -46,9 +51,12 @@ class RunMaker final : public ArchiveFollower {
  private:
   struct Held {
     Stretch stretch;
-    Bytes list;
+    std::size_t list_bytes;
+    std::optional<Bytes> list;  // Unless there was no memory for it.
 
-    [[nodiscard]] std::size_t memory_bytes() const { return 2 * sizeof *this + list.capacity(); }
+    [[nodiscard]] std::size_t memory_bytes() const {
+      return 2 * sizeof *this + (list ? list->capacity() : 0);
+    }
   };
 
   void keep_making(std::size_t level, const std::stop_token& stop) {
@@ -94,7 +102,7 @@ class RunMaker final : public ArchiveFollower {
   Result<> make(std::size_t level, Stretch stretch, const std::stop_token& stop) {
     Run run{repository_.get(), RunName::on(archive_.history(), stretch)};
     if (level == 0) {
-      TRY(run.append(TRY(changes_in(stretch, stop)), stop));
+      TRY(append_log(run, stop));
     } else {
       TRY(merge_runs(TRY(load(stretch.split(lengths_[level - 1]), stop)), run, stop));
     }
@@ -111,15 +119,45 @@ class RunMaker final : public ArchiveFollower {
     return runs;
   }
 
+  Result<> append_log(Run& run, const std::stop_token& stop) {
+    MutexLock lock(mutex_);
+    const std::uint64_t bytes = std::min(memory_for(run.name.stretch), kMostWorkingBytes);
+    if (!made_.wait(lock, stop,
+                    [&]() REQUIRES(mutex_) { return working_bytes_ + bytes <= kMostWorkingBytes; }))
+      return fail(ErrorCode::kStopped, "stopped");
+    working_bytes_ += bytes;
+    lock.unlock();
+    Result<> stored = [&]() -> Result<> {
+      return run.append(TRY(changes_in(run.name.stretch, stop)), stop);
+    }();
+    lock.lock();
+    working_bytes_ -= bytes;
+    made_.notify_all();
+    return stored;
+  }
+
+  // Its lists, before and after their merge. Log that was never seen may be all list.
+  std::uint64_t memory_for(Stretch stretch) const REQUIRES(mutex_) {
+    std::uint64_t list_bytes = stretch.bytes();
+    std::uint64_t to_read = stretch.bytes();
+    for (const auto& [from, held] :
+         std::ranges::subrange(held_.lower_bound(stretch.from), held_.lower_bound(stretch.to))) {
+      list_bytes = list_bytes - held.stretch.bytes() + held.list_bytes;
+      if (held.list) to_read -= held.stretch.bytes();
+    }
+    return 2 * list_bytes + (to_read == 0 ? 0 : kReadingBytes);
+  }
+
   Result<Bytes> changes_in(Stretch stretch, const std::stop_token& stop) {
     std::vector<Held> held = take_held(stretch);
-    held.push_back({{stretch.to, stretch.to}});
+    held.push_back({{stretch.to, stretch.to}, 0, Bytes()});
     std::vector<Bytes> lists;
-    for (Lsn next = stretch.from; Held & one : held) {
-      if (next < one.stretch.from)
-        lists.push_back(TRY(changes_in_archive(archive_, {next, one.stretch.from}, kChunksAtOnce, stop)));
-      lists.push_back(std::move(one.list));
-      next = one.stretch.to;
+    for (Lsn next = stretch.from; auto& [covered, bytes, list] : held) {
+      if (!list) continue;
+      if (next < covered.from)
+        lists.push_back(TRY(changes_in_archive(archive_, {next, covered.from}, kChunksAtOnce, stop)));
+      lists.push_back(*std::move(list));
+      next = covered.to;
     }
     return merge_changes(std::move(lists));
   }
@@ -144,6 +182,8 @@ class RunMaker final : public ArchiveFollower {
   Mutex mutex_;
   std::map<Lsn, Held> held_ GUARDED_BY(mutex_);
   std::uint64_t held_bytes_ GUARDED_BY(mutex_) = 0;
+  std::uint64_t working_bytes_ GUARDED_BY(mutex_) = 0;
+  CondVar made_;
 
   std::array<Task, kLevels> tasks_;  // A long merge must not hold up the short ones.
 };

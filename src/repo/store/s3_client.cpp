@@ -156,7 +156,7 @@ class S3Client::Connection {
     // S3 checks an upload against a CRC, at a fraction of the cost of SHA-256. Object Lock insists on one.
     const bool uploads = std::string_view(request.method) == "PUT" && request.copy_of.empty();
     lines.push_back("x-amz-content-sha256: " + (uploads ? "UNSIGNED-PAYLOAD" : sha256_hex(request.body)));
-    if (uploads) lines.push_back("x-amz-checksum-crc32c: " + crc32c_text(request.body));
+    if (uploads) lines.push_back("x-amz-checksum-crc32c: " + request.crc32c);
     if (uploads) lines.emplace_back("x-amz-sdk-checksum-algorithm: CRC32C");
     if (request.only_if_absent) lines.emplace_back("If-None-Match: *");
     if (!key.session_token.empty()) lines.push_back("x-amz-security-token: " + key.session_token);

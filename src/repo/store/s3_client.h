@@ -13,6 +13,9 @@
 
 namespace tideline::repo {
 
+// As S3 writes it.
+[[nodiscard]] std::string crc32c_text(ByteView body);
+
 struct S3Request {
   const char* method;
   std::string key;  // Empty for the bucket itself.
@@ -21,6 +24,7 @@ struct S3Request {
   bool only_if_absent = false;
   std::vector<std::string> headers;
   std::string copy_of;  // For a PUT without a body: the key whose contents it takes.
+  std::string crc32c = crc32c_text(body);
 };
 
 struct S3Answer {
@@ -33,9 +37,6 @@ struct S3Answer {
 
 // Whether S3 has accepted the credentials, and refused them the right.
 [[nodiscard]] bool lacks_right(const Error& error);
-
-// As S3 writes it.
-[[nodiscard]] std::string crc32c_text(ByteView body);
 
 // Thread-safe.
 class S3Client {

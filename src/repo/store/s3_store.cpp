@@ -47,10 +47,10 @@ std::string text_of(const pugi::xml_document& document) {
 }
 
 // A server that knows no checksums gives the MD5 as the tag, unless it encrypts.
-bool vouches_for(const S3Answer& answer, ByteView contents) {
-  if (!answer.crc32c.empty()) return answer.crc32c == crc32c_text(contents);
+bool vouches_for(const S3Answer& answer, const S3Request& put) {
+  if (!answer.crc32c.empty()) return answer.crc32c == put.crc32c;
   std::string digits;
-  for (const char byte : md5(contents)) digits += fmt::format("{:02x}", static_cast<unsigned char>(byte));
+  for (const char byte : md5(put.body)) digits += fmt::format("{:02x}", static_cast<unsigned char>(byte));
   return answer.etag.contains(digits);
 }
 
@@ -87,9 +87,8 @@ class S3Store final : public Store {
                        Pace /*pace*/) override {
     if (contents.size() > part_bytes_) return put_in_parts(prefix_ + key, contents.view(), stop);
     Blob reply;
-    const S3Answer answer =
-        TRY(client_->send({"PUT", prefix_ + key, {}, contents.view(), true}, reply, stop));
-    if (vouches_for(answer, contents.view())) return {};
+    const S3Request request{"PUT", prefix_ + key, {}, contents.view(), true};
+    if (vouches_for(TRY(client_->send(request, reply, stop)), request)) return {};
     const Result<> found = get(key, reply, stop);
     if (!found && found.error().code != ErrorCode::kNotFound) return found;
     if (found && reply.view() == contents.view()) return {};
