@@ -14,14 +14,15 @@ CREATE INDEX ON books."Trans'fers" (payer);
 CREATE INDEX ON books."Trans'fers" (payee);
 CREATE TABLE receipts (id int PRIMARY KEY, code text, day date, body text,
     FOREIGN KEY (day, code) REFERENCES books."Trans'fers" ON DELETE CASCADE);
-CREATE TABLE cards (id int PRIMARY KEY, account bigint REFERENCES accounts ON DELETE SET NULL);
+CREATE TABLE cards (id int PRIMARY KEY, account bigint REFERENCES accounts ON DELETE SET NULL,
+    spare bigint DEFAULT 12000 REFERENCES accounts ON DELETE SET DEFAULT);
 INSERT INTO accounts (holder) SELECT 'holder ' || n FROM generate_series(1, 12000) AS n;
 UPDATE accounts SET parent = id - 3000 WHERE id IN (8000, 11000);
 INSERT INTO books."Trans'fers"
     SELECT n || ' "a\b", {''}', '2027-01-04', n, n + 1 FROM generate_series(1, 11999) AS n;
 INSERT INTO receipts
     SELECT payer, code, day, repeat(md5(code), 1000) FROM books."Trans'fers" WHERE payer % 700 = 0;
-INSERT INTO cards VALUES (1, 5), (2, 9000);
+INSERT INTO cards VALUES (1, 5, 6), (2, 9000, 9000);
 """
 TABLES = ("accounts", 'books."Trans\'fers"', "receipts", "cards")
 
@@ -34,14 +35,19 @@ def contents(conninfo, as_of=""):
 
 @pytest.mark.parametrize(("window", "source"), [("1h", "history"), ("0s", "repository")])
 def test_a_bad_delete_is_undone_with_its_cascades(new_shard, tmp_path, window, source):
-    shard = new_shard("shard").up(standbys=1, settings=[f"history_window={window}"])
+    key = tmp_path / "key"
+    key.touch(0o600)
+    key.write_text("0123456789abcdef" * 4)
+    shard = new_shard("shard").up(standbys=1, settings=[f"history_window={window}", f"repo_key_file={key}"])
     shard.sql(SCHEMA + Payments.TABLE)
     shard.run("backup", "create")
     conninfo, work_dir = shard.conninfo(), tmp_path / "work"
     whole = contents(conninfo)
+    shard.sql("INSERT INTO cards VALUES (3, 7, 9000)")
     with Payments(conninfo) as load:
         load.await_more()
         shard.sql("DELETE FROM accounts WHERE id <= 6000")
+        shard.sql("UPDATE cards SET account = 9001, spare = 12000 WHERE id = 3")
         load.await_more()
         shard.await_archive()
         mistake = shard.json("log", "--min-rows", 1000, "--table", "accounts")[-1]
@@ -56,8 +62,9 @@ def test_a_bad_delete_is_undone_with_its_cascades(new_shard, tmp_path, window, s
         ("accounts", "lost", 6002),
         (TABLES[1], "lost", 6004),
         ("receipts", "lost", 8),
-        ("cards", "unlinked", 1),
+        ("cards", "unlinked", 2),
     ]
+    assert shard.sql("DELETE FROM cards WHERE id = 3 RETURNING account, spare") == [(9001, 12000)]
     assert contents(conninfo) == whole
     assert not list(work_dir.glob("*"))
     assert "--into" in shard.refusal(*words)
@@ -86,3 +93,19 @@ def test_a_moment_stays_readable_on_every_node_across_a_failover(new_shard):
     assert f"readable from {start['from_time']}" in shard.run("status", check=False).stdout
     found = shard.json("salvage", "accounts", "--to-name", "before", "--where", "id = 700")
     assert [table["rows"] for table in found["tables"]] == [1, 2, 1]
+
+
+def test_a_partitions_rows_bring_the_cascades_of_its_table(new_shard):
+    shard = new_shard("shard").up(standbys=0, settings=["history_window=1h"])
+    eventually("the window opens", lambda: shard.status()["history"])
+    shard.sql("""CREATE TABLE entries (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE early PARTITION OF entries FOR VALUES FROM (0) TO (10);
+        CREATE TABLE notes (id int PRIMARY KEY REFERENCES entries ON DELETE CASCADE);
+        CREATE TABLE tags (id int REFERENCES entries ON DELETE CASCADE);
+        INSERT INTO entries VALUES (1); INSERT INTO notes VALUES (1); INSERT INTO tags VALUES (1)""")
+    [(position,)] = shard.sql("SELECT pg_current_wal_lsn()::text")
+    shard.sql("DELETE FROM early")
+
+    found = shard.json("salvage", "early", "--to-lsn", position)
+    assert [table["table"] for table in found["tables"]] == ["early", "notes"]
+    assert found["not_searched"] == ["tags"]

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <map>
 #include <ranges>
 #include <set>
@@ -14,8 +15,8 @@ namespace {
 
 constexpr std::size_t kKeysAtOnce = 5000;
 
-std::string names_of(const std::vector<PastTable::Column>& columns) {
-  return fmt::format("{}", fmt::join(columns | std::views::transform(&PastTable::Column::name), ", "));
+std::string names_of(const std::vector<PastTable::Column>& columns, std::string_view between = ", ") {
+  return fmt::format("{}", fmt::join(columns | std::views::transform(&PastTable::Column::name), between));
 }
 
 // A relation `k` with these keys in its columns k0, k1 and so on.
@@ -63,25 +64,31 @@ class LostRows {
     Salvage found{.keyless = {keyless_.begin(), keyless_.end()}};
     list_parents_first(first, found.tables);
     for (const Place& place : std::views::values(places_)) {
-      if (place.unlinked.rows > 0) found.tables.push_back(with_update(place));
+      if (place.unlinked.rows > 0) found.tables.push_back(with_updates(place));
     }
     return found;
   }
 
  private:
+  struct Place;
+  struct Link {
+    const PastTable::Referrer* key;
+    const Place* parent;
+    bool operator==(const Link&) const = default;
+  };
   struct Place {
     PastTable table;
     std::string name_now;  // Empty if it was dropped.
     SalvagedTable lost;
     SalvagedTable unlinked;
-    std::set<std::string> links;  // Columns by which its unlinked rows referred to lost ones.
+    std::vector<Link> broken_links;
     bool listed = false;
   };
   // Rows of the past that may be lost.
   struct Suspects {
     Place* place;
-    std::string from;  // It calls them `t`.
-    TextRow links;
+    std::string from;          // It calls them `t`.
+    std::optional<Link> link;  // By which they referred to lost rows.
     bool has_cursor = false;
   };
 
@@ -112,13 +119,11 @@ class LostRows {
   Result<> step() {
     Suspects& suspects = pending_.back();
     Place& place = *suspects.place;
-    const TextRow links = suspects.links;
+    const std::optional<Link> link = suspects.link;
     const std::string cursor = fmt::format("suspects{}", pending_.size());
     if (!std::exchange(suspects.has_cursor, true)) {
-      TRY(past_.run(
-          fmt::format("DECLARE {} CURSOR FOR SELECT t.{} FROM {}", cursor,
-                      fmt::join(place.table.key | std::views::transform(&PastTable::Column::name), ", t."),
-                      suspects.from)));
+      TRY(past_.run(fmt::format("DECLARE {} CURSOR FOR SELECT t.{} FROM {}", cursor,
+                                names_of(place.table.key, ", t."), suspects.from)));
     }
     const TextRows keys = TRY(past_.run(fmt::format("FETCH {} FROM {}", kKeysAtOnce, cursor)));
     if (keys.size() < kKeysAtOnce) {
@@ -128,14 +133,14 @@ class LostRows {
     progress_.show("Copying lost rows", past_.bytes_copied(), 0);
 
     const TextRows gone = TRY(absent_from(place.name_now, place, keys));
-    if (!links.empty() && gone.size() < keys.size()) {
+    if (link && gone.size() < keys.size()) {
       const std::set<TextRow> not_there(gone.begin(), gone.end());
       TextRows there = keys;
       std::erase_if(there, [&](const TextRow& key) { return not_there.contains(key); });
-      place.links.insert(links.begin(), links.end());
+      if (std::ranges::count(place.broken_links, *link) == 0) place.broken_links.push_back(*link);
       TRY(store_new(place, place.unlinked, there));
     }
-    return suspect_referrers(place.table, TRY(store_new(place, place.lost, gone)));
+    return suspect_referrers(place, TRY(store_new(place, place.lost, gone)));
   }
 
   Result<TextRows> absent_from(const std::string& table_now, const Place& place, const TextRows& keys) {
@@ -179,18 +184,18 @@ class LostRows {
     return created;
   }
 
-  Result<> suspect_referrers(const PastTable& table, const TextRows& lost) {
+  Result<> suspect_referrers(const Place& parent, const TextRows& lost) {
     if (lost.empty()) return {};
     const auto first_new = std::ssize(pending_);
-    for (const auto& [oid, columns, referred] : table.referrers) {
-      Place& place = *TRY(place_of(oid));
+    for (const PastTable::Referrer& key : parent.table.referrers) {
+      Place& place = *TRY(place_of(key.table));
       const std::string from =
-          fmt::format("{} JOIN {} t ON (t.{}) = (p.{})", rows_of(table, "p", lost), place.table.name,
-                      fmt::join(columns, ", t."), fmt::join(referred, ", p."));
+          fmt::format("{} JOIN {} t ON (t.{}) = (p.{})", rows_of(parent.table, "p", lost), place.table.name,
+                      fmt::join(key.columns, ", t."), fmt::join(key.referred, ", p."));
       if (!place.table.key.empty()) {
         // A chain within one table comes last, or each of its links would leave the others waiting.
-        pending_.insert(&place.table == &table ? pending_.begin() + first_new : pending_.end(),
-                        {&place, from, columns});
+        pending_.insert(&place == &parent ? pending_.begin() + first_new : pending_.end(),
+                        {&place, from, Link{&key, &parent}});
       } else if (!keyless_.contains(place.table.name) &&
                  !TRY(past_.run("SELECT 1 FROM " + from + " LIMIT 1")).empty()) {
         keyless_.insert(place.table.name);
@@ -212,15 +217,26 @@ class LostRows {
     tables.insert(tables.begin(), place.lost);
   }
 
-  static SalvagedTable with_update(const Place& place) {
-    TextRow assignments;
-    for (const std::string& column : place.links) assignments.push_back(fmt::format("{0} = u.{0}", column));
-    TextRow same_key;
-    for (const PastTable::Column& column : place.table.key)
-      same_key.push_back(fmt::format("t.{0} = u.{0}", column.name));
+  // A link that has since been given another value keeps it.
+  static SalvagedTable with_updates(const Place& place) {
+    TextRow updates;
+    for (const auto& [key, parent] : place.broken_links) {
+      TextRow assignments;
+      TextRow still_cleared;
+      for (std::size_t part = 0; part < key->columns.size(); ++part) {
+        assignments.push_back(fmt::format("{0} = u.{0}", key->columns[part]));
+        still_cleared.push_back(
+            fmt::format("t.{} IS NOT DISTINCT FROM {}", key->columns[part], key->cleared[part]));
+      }
+      updates.push_back(fmt::format(
+          "UPDATE {} t SET {} FROM {} u JOIN {} p ON (u.{}) = (p.{}) WHERE (t.{}) = (u.{}) AND ({});",
+          place.name_now, fmt::join(assignments, ", "), place.unlinked.stored_in, parent->lost.stored_in,
+          fmt::join(key->columns, ", u."), fmt::join(key->referred, ", p."),
+          names_of(place.table.key, ", t."), names_of(place.table.key, ", u."),
+          fmt::join(still_cleared, " OR ")));
+    }
     SalvagedTable table = place.unlinked;
-    table.put_back = fmt::format("UPDATE {} t SET {} FROM {} u WHERE {};", place.name_now,
-                                 fmt::join(assignments, ", "), table.stored_in, fmt::join(same_key, " AND "));
+    table.put_back = fmt::format("{}", fmt::join(updates, " "));
     return table;
   }
 

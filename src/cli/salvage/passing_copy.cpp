@@ -55,7 +55,7 @@ Result<std::string> PassingCopy::start(const Config& shard, const std::vector<st
                                        std::uint64_t first_port) const {
   TRY(make_directories(dir_));
   note(fmt::format("Starting a read-only copy from {} in {}.", shard.repo, dir_.string()));
-  std::vector<std::string> words{"up",          "--standbys", "0", "--port", std::to_string(first_port),
+  std::vector<std::string> words{"up",          "--read-only", "--port", std::to_string(first_port),
                                  "--from-repo", shard.repo};
   std::ranges::copy(target, std::back_inserter(words));
   std::ranges::move(access_to_repository(shard), std::back_inserter(words));

@@ -13,6 +13,19 @@ Result<std::vector<PastTable::Column>> read_columns(SqlConnection& past, const s
   return columns;
 }
 
+// A table's partitions, or those whose partition it is, at all levels. Each OID follows a comma.
+Result<std::string> kin_of(SqlConnection& past, const std::string& oid, std::string_view wanted,
+                           std::string_view known) {
+  std::string all;
+  for (std::string level = "," + oid; !level.empty(); all += level) {
+    const TextRows rows =
+        TRY(past.run(fmt::format("SELECT {} FROM pg_inherits WHERE {} IN (0{})", wanted, known, level)));
+    level.clear();
+    for (const TextRow& row : rows) level += "," + row[0];
+  }
+  return all;
+}
+
 }  // namespace
 
 Result<PastTable> PastTable::read(SqlConnection& past, const std::string& oid) {
@@ -29,19 +42,23 @@ Result<PastTable> PastTable::read(SqlConnection& past, const std::string& oid) {
       read_columns(past, fmt::format(R"(JOIN pg_constraint ON conrelid = attrelid AND attnum = ANY (conkey)
                            WHERE attrelid = {} AND contype = 'p' ORDER BY array_position(conkey, attnum))",
                                      oid)));
+  const std::string holders =
+      oid + TRY(kin_of(past, oid, "inhparent", "inhrelid")) + TRY(kin_of(past, oid, "inhrelid", "inhparent"));
   const TextRows links = TRY(past.run(fmt::format(
-      R"(SELECT place, conrelid, quote_ident(own.attname), quote_ident(referred.attname)
+      R"(SELECT place, conrelid, quote_ident(own.attname), quote_ident(referred.attname),
+           coalesce((SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
+                     WHERE adrelid = conrelid AND adnum = own.attnum AND confdeltype = 'd'), 'NULL')
          FROM pg_constraint c CROSS JOIN generate_series(1, 32) AS place
          JOIN pg_attribute own ON own.attrelid = conrelid AND own.attnum = conkey[place]
          JOIN pg_attribute referred ON referred.attrelid = confrelid AND referred.attnum = confkey[place]
-         WHERE contype = 'f' AND confrelid = {0}
-           AND NOT EXISTS (SELECT FROM pg_constraint WHERE oid = c.conparentid AND confrelid = {0})
+         WHERE contype = 'f' AND conparentid = 0 AND confrelid IN ({})
          ORDER BY c.oid, place)",
-      oid)));
+      holders)));
   for (const TextRow& link : links) {
     if (link[0] == "1") table.referrers.push_back({link[1]});
     table.referrers.back().columns.push_back(link[2]);
     table.referrers.back().referred.push_back(link[3]);
+    table.referrers.back().cleared.push_back(link[4]);
   }
   return table;
 }

@@ -16,6 +16,7 @@ struct PastTable {
     std::string table;  // Its OID.
     TextRow columns;
     TextRow referred;
+    TextRow cleared;  // What deleting the referred row leaves in each column, as an expression.
   };
 
   static Result<PastTable> read(SqlConnection& past, const std::string& oid);
