@@ -1,1 +1,1 @@
-tideline_module(changes USES sql TEST_USES redo)
+tideline_module(changes USES sql PACKAGES libpq TEST_USES redo)

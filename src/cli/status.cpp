@@ -32,7 +32,7 @@ std::string conninfo_value(const std::string& text) {
 
 Json node_report(const ShardLink& link, const Survey& survey, const NodeView& node) {
   Json report = node.answers() ? node.status : Json{{"state", node.state()}, {"reason", node.silence}};
-  for (const char* inner : {"record", "timelines", "standbys", "slots"}) report.erase(inner);
+  for (const char* inner : {"record", "timelines", "standbys", "slots", "subscriptions"}) report.erase(inner);
   for (const char* always : {"pid", "data_dir", "version", "flushed_lsn", "replayed_lsn", "last_rejoin",
                              "lag_bytes", "absent_bytes"}) {
     report.emplace(always, nullptr);
@@ -187,6 +187,8 @@ Json shard_report(const ShardLink& link, const Survey& survey) {
       {"commits", commits},
       {"history", primary != nullptr ? primary->status.value("history", Json()) : Json()},
       {"slots", primary != nullptr ? primary->status.value("slots", Json::array()) : Json::array()},
+      {"subscriptions",
+       primary != nullptr ? primary->status.value("subscriptions", Json::array()) : Json::array()},
       {"problems", problems_of(link, survey)},
       {"nodes", Json::array()}};
   if (const auto problem = problem_with(commits)) report["problems"].push_back(*problem);

@@ -27,6 +27,14 @@ std::string time_of(const Json& seconds) {
 
 Lsn position_of(const Json& text) { return Lsn::parse(text.get<std::string>()).value_or(Lsn()); }
 
+std::string describe_subscription(const Json& subscription) {
+  const std::string state = text_of(subscription.at("state"));
+  std::string text = fmt::format("subscription {} is {}", text_of(subscription.at("name")), state);
+  if (state == "copying") text += fmt::format("; tables left: {}", subscription.value("tables_to_copy", 0));
+  if (state == "streaming") text += fmt::format(", {:.1f} s behind", subscription.value("lag_seconds", 0.0));
+  return text;
+}
+
 std::string describe_slot(const Json& slot) {
   if (slot.at("lost") == true) return text_of(slot.at("name")) + " is lost";
   const Json& node = slot.at("active_on");
@@ -179,6 +187,8 @@ std::string draw_status(const Json& report) {
                                          delay > 0 ? ", " + time_of(delay) + " behind," : "",
                                          text_of(report.at("repo"))));
   for (const Json& slot : report.value("slots", Json::array())) out += labelled("Slot", describe_slot(slot));
+  for (const Json& each : report.value("subscriptions", Json::array()))
+    out += labelled("Source", describe_subscription(each));
   if (const Json history = report.value("history", Json()); !history.is_null()) {
     out +=
         labelled("History",

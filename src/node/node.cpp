@@ -355,6 +355,7 @@ class RunningNode final : public Node {
     status.deadlocks = statistics.deadlocks;
     status.readable_from = instance.database().history_start();
     if (const changes::SlotKeeper* keeper = instance.slots().keeper()) status.slots = keeper->slots();
+    status.subscriptions = instance.subscriptions().activities();
     if (instance.backups() == nullptr) return;
     for (const auto& [id, progress] : instance.backups()->running())
       status.running_backups[id] = {progress.bytes_done, progress.bytes_total};

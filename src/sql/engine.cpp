@@ -133,6 +133,8 @@ class SqlEngine final : public Engine {
   }
 
   [[nodiscard]] ReplicationSlots* slots() const override { return options_.slots; }
+  [[nodiscard]] Subscriber* subscriber() const override { return options_.subscriber; }
+  Result<CatalogPtr> saved_catalog(Duration patience) override { return newest_catalog(patience); }
 
   Result<std::optional<Role>> find_role(std::string_view name) override {
     const CatalogPtr catalog = TRY(newest_catalog());
@@ -259,11 +261,11 @@ class SqlEngine final : public Engine {
   }
 
   // Whether a login works tells of the catalog too (I7).
-  Result<CatalogPtr> newest_catalog() {
+  Result<CatalogPtr> newest_catalog(Duration patience = kLoginPatience) {
     txn::Transaction transaction(services_.database);
     transaction.begin();
     const txn::Snapshot snapshot = TRY(transaction.snapshot());
-    TRY(await_saved(transaction, now() + kLoginPatience));
+    TRY(await_saved(transaction, now() + patience));
     return as_result([&] { return services_.catalogs.get(transaction, snapshot); });
   }
 

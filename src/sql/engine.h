@@ -26,7 +26,9 @@ class Transaction;
 
 namespace tideline::sql {
 
+struct Catalog;
 class ReplicationSlots;
+class Subscriber;
 
 // How a primary learns that no failover has happened (I11). Used only while the database is writable.
 struct Leadership {
@@ -48,6 +50,7 @@ struct EngineOptions {
   // See ddl/release_gate.h. Empty: there are no other nodes.
   std::function<Result<>(bool known_gone)> shut_out_last_release;
   ReplicationSlots* slots = nullptr;  // Optional, and outlives the engine.
+  Subscriber* subscriber = nullptr;   // Likewise.
   // Optional, and outlives the engine: for each commit, from its place in the log until it may be answered.
   Histogram* commit_times = nullptr;
 };
@@ -121,6 +124,11 @@ class Engine {
   // See ddl/release_gate.h.
   [[nodiscard]] virtual Result<> require_upgraded_shard(txn::Transaction& /*transaction*/) { return {}; }
   [[nodiscard]] virtual ReplicationSlots* slots() const { return nullptr; }
+  [[nodiscard]] virtual Subscriber* subscriber() const { return nullptr; }
+  // The newest, once it is saved.
+  [[nodiscard]] virtual Result<std::shared_ptr<const Catalog>> saved_catalog(Duration /*patience*/) {
+    return fail(ErrorCode::kUnavailable, "this engine has no catalog");
+  }
 
   // kUnavailable until the catalog exists on this node.
   [[nodiscard]] virtual Result<std::optional<Role>> find_role(std::string_view name) = 0;

@@ -180,6 +180,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"server_version", "18.0 (Tideline)", nullptr, true},
     {"server_version_num", "180000", nullptr},
     {"session_authorization", "", nullptr, true},
+    {"session_replication_role", "origin", fixed},
     {"standard_conforming_strings", "on", fixed, true, kTrue},
     {"statement_timeout", "0", duration},
     {"synchronize_seqscans", "on", flag},
@@ -241,7 +242,6 @@ SqlError unknown_setting(std::string_view name) {
                                        "quote_all_identifiers",
                                        "random_page_cost",
                                        "seq_page_cost",
-                                       "session_replication_role",
                                        "shared_buffers",
                                        "tcp_",
                                        "temp_",
@@ -411,6 +411,13 @@ void Settings::forget_undone_memory() {
   memory_.force(bytes);
 }
 
+void Settings::act_as_replica() {
+  effects_.is_replica = true;
+  force("session_replication_role", "replica");
+  keep_as_defaults();
+  derive_effects();
+}
+
 void Settings::derive_effects() {
   const auto timeout = [&](std::string_view name) {
     return std::chrono::milliseconds(parse_milliseconds(name, value_of(name)));
@@ -434,9 +441,9 @@ void Settings::derive_effects() {
   format_.date_order_is_chosen = is_given;
   effects_.avoids_whole_tables = value_of("enable_seqscan") == "off";
   const std::string binding =
-      fmt::format("{} {:d} {:d} {} {} {}\n{}", value_of("enable_seqscan"), format_.date_order_is_chosen,
-                  format_.iso_intervals, format_.extra_float_digits, dates, value_of("TimeZone"),
-                  value_of("search_path"));
+      fmt::format("{:d}{} {:d} {:d} {} {} {}\n{}", effects_.is_replica, value_of("enable_seqscan"),
+                  format_.date_order_is_chosen, format_.iso_intervals, format_.extra_float_digits, dates,
+                  value_of("TimeZone"), value_of("search_path"));
   if (binding == std::exchange(effects_.binding, binding)) return;
   format_.first_in_date = static_cast<DateField>(dates[dates.size() - 3]);
   format_.time_zone = TimeZone::from_setting(value_of("TimeZone"));

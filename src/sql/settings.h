@@ -40,6 +40,7 @@ class Settings {
     bool avoids_whole_tables = false;
     bool wants_notices = true;
     bool wants_warnings = true;
+    bool is_replica = false;
     std::string binding;  // All the values that have a say in how a text binds.
   };
   struct Shown {
@@ -56,6 +57,8 @@ class Settings {
   void reset_all();
   // For the server: skips the checks, and survives any rollback.
   void force(std::string_view name, std::string_view value);
+  // For a subscription's session, and for good.
+  void act_as_replica();
   // Makes the present values the session's defaults.
   void keep_as_defaults();
 

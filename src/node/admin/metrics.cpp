@@ -127,6 +127,17 @@ void add_concerns(Metrics& metrics, const NodeStatus& status) {
               status.repository_error.empty());
 }
 
+void add_subscriptions(Metrics& metrics, const NodeStatus& status) {
+  for (const sql::SubscriptionActivity& each : status.subscriptions) {
+    const Label label{"subscription", each.name};
+    metrics.add("subscription_streaming", "1 while the subscription applies its publisher's changes.",
+                each.state() == "streaming", label);
+    metrics.add("subscription_lag_seconds",
+                "The age of the last commit that it applied, or 0 if no more has come.", to_seconds(each.lag),
+                label);
+  }
+}
+
 void add_slots(Metrics& metrics, const NodeStatus& status) {
   for (const sql::ReplicationSlot& slot : status.slots) {
     if (slot.lost()) continue;
@@ -237,6 +248,7 @@ std::string metrics_of(const NodeStatus& status, const Holdups& holdups) {
                 to_seconds(status.archive_delay));
     metrics.add("archive_failing", "1 while the repository refuses the log.", !status.archive_error.empty());
     add_slots(metrics, status);
+    add_subscriptions(metrics, status);
     if (status.record) add_standbys(metrics, status, *status.record);
     if (status.repository) add_backups(metrics, *status.repository);
   }

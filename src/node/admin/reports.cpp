@@ -79,6 +79,19 @@ Json log_of(const NodeStatus& status) {
           {"held_by", holders}};
 }
 
+Json subscriptions_of(const NodeStatus& status) {
+  Json subscriptions = Json::array();
+  for (const sql::SubscriptionActivity& each : status.subscriptions) {
+    subscriptions.push_back({{"name", each.name},
+                             {"state", each.state()},
+                             {"tables_to_copy", each.tables_to_copy},
+                             {"saved_lsn", each.saved.to_string()},
+                             {"lag_seconds", to_seconds(each.lag)},
+                             {"error", each.error ? Json(each.error->message) : Json()}});
+  }
+  return subscriptions;
+}
+
 Json slots_of(const NodeStatus& status) {
   Json slots = Json::array();
   for (const sql::ReplicationSlot& slot : status.slots) {
@@ -202,6 +215,7 @@ Json json_of(const NodeStatus& status) {
       {"log", log_of(status)},
       {"standbys", standbys_of(status)},
       {"slots", slots_of(status)},
+      {"subscriptions", subscriptions_of(status)},
       {"health", health_of(status.vitals)},
       {"strays", strays_of(status)},
       {"copy", copy ? Json{{"bytes_done", copy->bytes_done}, {"bytes_total", copy->bytes_total}} : Json()},

@@ -91,6 +91,16 @@ std::string weakness_of_copies(const ShardRecord& record) {
       zoneless->name);
 }
 
+void add_subscription_concerns(std::vector<Concern>& concerns, const NodeStatus& status) {
+  for (const sql::SubscriptionActivity& subscription : status.subscriptions) {
+    if (!subscription.error) continue;
+    concerns.push_back(
+        {kSubscriptionStopped,
+         fmt::format("Subscription {} has stopped: {}. See TidelineSubscriptionStopped in the runbooks.",
+                     subscription.name, subscription.error->message)});
+  }
+}
+
 void add_slot_concerns(std::vector<Concern>& concerns, const NodeStatus& status, const Config& config) {
   for (const sql::ReplicationSlot& slot : status.slots) {
     if (slot.lost()) {
@@ -168,6 +178,7 @@ std::vector<Concern> concerns_about(const NodeStatus& status, const Config& conf
                                    status.name, status.page_trouble)});
   }
   add_slot_concerns(concerns, status, config);
+  add_subscription_concerns(concerns, status);
   if (status.sessions >= config.max_connections) {
     concerns.push_back(
         {kConnectionsFull,

@@ -30,11 +30,13 @@ struct Concern {
     kRepositoryUnguarded,
     kSlotLost,
     kSlotBehind,
+    kSubscriptionStopped,
   };
   static constexpr auto kNames = std::to_array<std::string_view>(
       {"nothing_restorable", "repository_conflict", "backup_overdue", "verification_failed",
        "verification_old", "backups_unscheduled", "single_copy", "files_unusable", "certificate_ending",
-       "connections_full", "pages_differ", "repository_unguarded", "slot_lost", "slot_behind"});
+       "connections_full", "pages_differ", "repository_unguarded", "slot_lost", "slot_behind",
+       "subscription_stopped"});
 
   Kind kind;
   std::string text;  // With the next step.

@@ -40,7 +40,10 @@ Instance::Instance(const Config& config, std::unique_ptr<PageCache> cache, Insta
                           .admit_write = [this](bool frees_space) { return admit_write(frees_space); },
                           .background_clean_up = !links_.read_only}) {}
 
-Instance::~Instance() { interrupt(); }
+Instance::~Instance() {
+  interrupt();
+  subscriptions_.pause();
+}
 
 void Instance::interrupt() {
   slots_.interrupt();
@@ -78,6 +81,7 @@ Result<> Instance::admit_write(bool frees_space) const {
 Result<> Instance::open_sql() {
   if (sql_) return {};
   sql::EngineOptions options{.shut_out_last_release = links_.shut_out_last_release, .slots = &slots_};
+  options.subscriber = &subscriptions_;
   options.temporary_dir = config_.data_dir / data_folder::kTemporary;
   options.read_only = links_.read_only;
   options.commit_times = &commit_times_;

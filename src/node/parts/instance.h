@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "changes/slot_service.h"
+#include "changes/subscriber/subscription_service.h"
 #include "node/config/config.h"
 #include "node/parts/storage.h"
 #include "pgwire/server.h"
@@ -65,6 +66,7 @@ class Instance {
   [[nodiscard]] txn::Database& database() { return database_; }
   [[nodiscard]] sql::Engine& sql() const { return *sql_; }
   [[nodiscard]] changes::SlotService& slots() { return slots_; }
+  [[nodiscard]] changes::SubscriptionService& subscriptions() { return subscriptions_; }
   [[nodiscard]] const Histogram& commit_times() const { return commit_times_; }
   // Null without a repository.
   [[nodiscard]] repo::BackupRunner* backups() const { return backups_.get(); }
@@ -85,6 +87,7 @@ class Instance {
   std::unique_ptr<Replayer> replayer_;
   txn::Database database_;
   changes::SlotService slots_{database_, links_.slots};
+  changes::SubscriptionService subscriptions_;
   std::unique_ptr<sql::Engine> sql_;
   std::unique_ptr<PeerService> page_service_;
   std::unique_ptr<repo::BackupRunner> backups_;

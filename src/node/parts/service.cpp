@@ -67,6 +67,19 @@ void Service::let_clients_in(NodeState state, std::string reason) {
   serving.offer(*instance_);
   standing_.set_state(state, std::move(reason));
   if (!std::exchange(clients_in_, true)) clients->attach(instance_->sql());
+  if (instance_->promoted()) instance_->subscriptions().resume(instance_->sql());
+}
+
+bool Service::drain(const std::string& reason, Instant deadline) {
+  if (const auto instance = serving.borrow()) instance->subscriptions().pause();
+  return clients->drain(reason, deadline);
+}
+
+void Service::reopen() {
+  const auto instance = serving.borrow();
+  if (!instance) return;
+  clients->attach(instance->sql());
+  instance->subscriptions().resume(instance->sql());
 }
 
 void Service::shut_clients_out(NodeState state, const std::string& reason) {
@@ -74,6 +87,7 @@ void Service::shut_clients_out(NodeState state, const std::string& reason) {
   standing_.set_state(state, reason);
   clients->detach(fmt::format("node {} is {}", config_.name, name_of(state)));
   serving.withdraw();
+  if (instance_) instance_->subscriptions().pause();
 }
 
 void Service::close_instance(NodeState state, const std::string& reason) {

@@ -27,6 +27,9 @@ class Service {
   // Does nothing if it is open.
   [[nodiscard]] Result<> open_instance();
   void let_clients_in(NodeState state, std::string reason);
+  // These two are for any thread. They stop all that writes, as pgwire::Server::drain() does, and undo that.
+  bool drain(const std::string& reason, Instant deadline);
+  void reopen();
   void shut_clients_out(NodeState state, const std::string& reason);
   // Ends every session and drops the cache.
   void close_instance(NodeState state, const std::string& reason);

@@ -23,6 +23,7 @@
 #include "shard/rehearsal.h"
 #include "sql/replication_slots.h"
 #include "txn/moment.h"
+#include "sql/subscriber.h"
 
 namespace tideline {
 
@@ -82,6 +83,7 @@ struct NodeStatus {
   std::optional<FlowLimit> flow_limit;             // Likewise.
   std::vector<sql::ReplicationSlot> slots;         // Likewise.
   std::optional<txn::HistoryStart> readable_from;  // Likewise.
+  std::vector<sql::SubscriptionActivity> subscriptions;  // Likewise.
 
   std::vector<Retention::Need> log_needs;  // Who holds the log, the oldest need first.
   Lsn members_need;                        // See Storage::needed_by_members().

@@ -63,11 +63,11 @@ Result<Member> choose_successor(Storage& storage, Links& links, const Leader& le
 // A session that outlasts the drain either waits for its commit to be saved, or does not read its answer.
 Result<> drain_for_handover(Storage& storage, Service& service, const std::string& reason,
                             const std::stop_token& stop) {
-  if (service.clients->drain(reason, now() + kDrainTime)) return {};
+  if (service.drain(reason, now() + kDrainTime)) return {};
   Log& log = storage.log();
   if (!log.saved().wait(log.end(), now() + kCatchUpTime, stop))
     return fail(ErrorCode::kTimeout, "commits still wait for the standbys; retry once they have caught up");
-  service.clients->drain(reason, now());
+  service.drain(reason, now());
   return {};
 }
 
@@ -137,7 +137,7 @@ Result<std::string> hand_over(Storage& storage, Standing& standing, Links& links
   if (taken) return successor.name;
 
   if (const auto leader = service.leader.borrow(); leader && leader->timeline() == timeline) {
-    if (const auto instance = service.serving.borrow()) service.clients->attach(instance->sql());
+    service.reopen();
   }
   return fail(taken.error().context("handing over to " + successor.name));
 }
@@ -146,7 +146,7 @@ std::optional<Lsn> wind_down(Storage& storage, Standing& standing, Links& links,
   const Standing::View before = standing.view();
   std::optional<Lsn> drained_at;
   if (const auto leader = service.leader.borrow()) {
-    if (service.clients->drain(fmt::format("node {} is stopping", links.config.name), now() + kDrainTime))
+    if (service.drain(fmt::format("node {} is stopping", links.config.name), now() + kDrainTime))
       drained_at = storage.log().saved().get();
     if (!leader->drain_archive(now() + kLastArchiveTime, leader.recalled()))
       report_warning("archive.behind",

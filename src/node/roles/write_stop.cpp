@@ -34,7 +34,7 @@ Result<> record_stop_at(Links& links, Timeline timeline, std::optional<Lsn> posi
 void stop_writes_for(const std::string& asker, Leader& leader, Storage& storage, Standing& standing,
                      Links& links, Service& service, const std::stop_token& stop) {
   const std::string reason = fmt::format("{} is rolling the shard back", asker);
-  service.clients->drain(reason, now() + kDrainTime);
+  service.drain(reason, now() + kDrainTime);
   service.shut_clients_out(NodeState::kCatchingUp, reason);
   const Lsn acknowledged = storage.log().saved().get();
   (void)leader.drain_archive(now() + kArchiveTime, stop);  // The asker checks the archive itself.

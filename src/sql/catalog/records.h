@@ -19,6 +19,7 @@ enum class ObjectKind : char {
   kRole = 'r',
   kSequence = 's',
   kTable = 't',
+  kSubscription = 'u',
   kView = 'v',
   kName = 'z',  // These hold nothing: their keys make creators of one name wait. It stays the last.
 };

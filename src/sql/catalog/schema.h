@@ -153,17 +153,19 @@ struct Trigger {
   static constexpr Flags kDelete = 8;
   static constexpr Flags kUpdate = 16;
   static constexpr Flags kTruncate = 32;
-  // No session here applies another server's changes, so the last never fires.
+  // Only a subscription writes as a replica.
   enum class State : char { kEnabled = 'O', kDisabled = 'D', kAlways = 'A', kOnReplica = 'R' };
 
   [[nodiscard]] static std::string_view word_for(Flags operation);
   [[nodiscard]] std::string_view timing() const { return has(kBefore) ? "BEFORE" : "AFTER"; }
   [[nodiscard]] bool has(Flags any_of) const { return (flags & any_of) != 0; }
   [[nodiscard]] bool is_constraint() const { return constraint_oid != 0; }
-  [[nodiscard]] bool is_enabled() const { return state == State::kEnabled || state == State::kAlways; }
+  [[nodiscard]] bool is_enabled(bool as_replica) const {
+    return state == State::kAlways || state == (as_replica ? State::kOnReplica : State::kEnabled);
+  }
   [[nodiscard]] bool is_timed_like(Flags other) const { return ((flags ^ other) & (kBefore | kForRow)) == 0; }
-  [[nodiscard]] bool fires_on(Flags occasion) const {
-    return (flags & occasion) == occasion && is_timed_like(occasion) && is_enabled();
+  [[nodiscard]] bool fires_on(Flags occasion, bool as_replica) const {
+    return (flags & occasion) == occasion && is_timed_like(occasion) && is_enabled(as_replica);
   }
 
   Oid oid = 0;
@@ -316,6 +318,7 @@ struct PartitionMap;
 struct Routine;
 struct Publishing;
 struct Schema;
+struct Subscription;
 struct UserType;
 struct View;
 
@@ -338,6 +341,7 @@ struct Catalog {
   std::multimap<std::pair<Oid, std::string>, const Routine*> routine_names;  // By schema and name.
   std::shared_ptr<Publishing> publishing;                       // Null while there is no publication.
   std::map<Oid, std::shared_ptr<PartitionMap>> partition_maps;  // Of each partitioned table.
+  std::map<Oid, std::shared_ptr<const Subscription>> subscriptions;
   mutable Mutex listing_mutex;
   mutable std::shared_ptr<const Listing> listing;  // See system/objects.h.
 

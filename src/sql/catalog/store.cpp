@@ -6,6 +6,7 @@
 #include "sql/catalog/publications.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/stored_expressions.h"
+#include "sql/catalog/subscriptions.h"
 #include "sql/catalog/view.h"
 #include "sql/error.h"
 #include "sql/expr/function.h"
@@ -138,6 +139,10 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
     } else if (kind == ObjectKind::kPublication) {
       if (!catalog->publishing) catalog->publishing = std::make_shared<Publishing>();
       decode_record(row->value, catalog->publishing->publications[load<Oid>(&row->key[1])]);
+    } else if (kind == ObjectKind::kSubscription) {
+      auto subscription = std::make_shared<Subscription>();
+      decode_record(row->value, *subscription);
+      catalog->subscriptions[subscription->oid] = subscription;
     } else if (kind == ObjectKind::kRole) {
       decode_record(row->value, catalog->roles[std::string(row->key.substr(1))]);
     } else if (kind == ObjectKind::kSequence) {

@@ -6,6 +6,7 @@
 #include "sql/catalog/lock_numbers.h"
 #include "sql/catalog/publications.h"
 #include "sql/catalog/routine.h"
+#include "sql/catalog/subscriptions.h"
 #include "sql/catalog/view.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/release_gate.h"
@@ -199,6 +200,7 @@ void drop_roles(SchemaChange& change, const PgQuery__DropRoleStmt& statement) {
     require_unused(change.catalog().schemas, role);
     require_unused(change.catalog().types, role);
     require_unused(change.catalog().routines, role);
+    require_unused(change.catalog().subscriptions, role);
     for (const auto& [oid, publication] : publications_of(change.catalog()))
       require_unused(publication, role);
     change.erase(role);

@@ -64,10 +64,10 @@ std::vector<Sequence> lock_dependents(SchemaChange& change, const PgQuery__Trunc
   return restarted;
 }
 
-bool any_fires_before(const Catalog& catalog, const std::vector<Oid>& tables) {
+bool any_fires_before(SchemaChange& change, const std::vector<Oid>& tables) {
   return std::ranges::any_of(tables, [&](Oid table) {
-    return std::ranges::any_of(catalog.tables.at(table)->triggers, [](const Trigger& trigger) {
-      return trigger.fires_on(Trigger::kBefore | Trigger::kTruncate);
+    return std::ranges::any_of(change.catalog().tables.at(table)->triggers, [&](const Trigger& trigger) {
+      return trigger.fires_on(Trigger::kBefore | Trigger::kTruncate, change.runtime.is_replica());
     });
   });
 }
@@ -106,7 +106,7 @@ void truncate_tables(Runtime& runtime, const PgQuery__TruncateStmt& statement) {
   SchemaChange::run(runtime, [&](SchemaChange& change) {
     tables = lock_named_tables(change, statement);
     std::vector<Sequence> restarted = lock_dependents(change, statement, tables);
-    awaits_triggers = any_fires_before(change.catalog(), tables);
+    awaits_triggers = any_fires_before(change, tables);
     if (!awaits_triggers) replace_trees(change, statement, tables, std::move(restarted));
   });
   if (awaits_triggers) {

@@ -170,6 +170,7 @@ std::unique_ptr<RowListener> watch_foreign_keys(const Execution& execution, cons
   while (referenced->children.empty() && referenced->partition_of != 0)
     referenced = execution.catalog->find_table(referenced->partition_of);
   if (table.foreign_keys.empty() && referenced->children.empty()) return nullptr;
+  if (execution.runtime().is_replica()) return nullptr;  // The publisher has checked, and sends each cascade.
   return std::make_unique<KeyWatcher>(execution, table);
 }
 

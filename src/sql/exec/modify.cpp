@@ -158,6 +158,7 @@ class RowChanger : public TargetOperator {
 
  private:
   bool change_next() {
+    if (runtime().is_applying_row()) return execution().rows_written == 0 && TargetOperator::next();
     if (!execution().may_write_in_batches() || target().returns_rows || target().scan == nullptr ||
         !can_defer()) {
       return TargetOperator::next();

@@ -113,6 +113,11 @@ class Runtime final : public Environment {
   void require_not_for_index() const;
   // Whether a new snapshot would have the same catalog().
   [[nodiscard]] bool has_newest_catalog();
+  // Whether a subscription writes through this session.
+  [[nodiscard]] bool is_replica() const { return settings.effects().is_replica; }
+  // Whether the statement stands for one row's change on a publisher. It then changes one row at most, even
+  // among equal ones, and fires no triggers for statements.
+  [[nodiscard]] bool is_applying_row() const { return applies_row_change && frame_ == &outermost_; }
   // After a SET in the middle of a client's statement.
   void heed_lock_timeout() { transaction.set_lock_timeout(settings.effects().lock_timeout); }
   [[nodiscard]] const CatalogPtr& shared_catalog() const { return frame_->view_.catalog; }
@@ -233,6 +238,7 @@ class Runtime final : public Environment {
       recent_programs;              // See routine/programs.h.
   std::uint32_t routine_steps = 0;  // At all levels, to check for interrupts now and then.
   std::int32_t trigger_depth = 0;
+  bool applies_row_change = false;
   Instant statement_started;  // The client's. Those inside it share its time, and its timeout.
   std::pair<std::int64_t, std::vector<txn::Activity>> seen_waits;  // By the statement that began then.
   bool claims_leadership = false;  // It has answered for an advisory lock, which only the true primary may.

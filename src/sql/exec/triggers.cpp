@@ -45,16 +45,17 @@ StatementFrame::Target& target_in(StatementFrame& frame, Oid table, Trigger::Fla
 
 }  // namespace
 
-bool has_row_triggers(const Table& table, Trigger::Flags operations) {
+bool has_row_triggers(const Execution& execution, const Table& table, Trigger::Flags operations) {
   return std::ranges::any_of(table.triggers, [&](const Trigger& trigger) {
-    return trigger.is_enabled() && trigger.has(Trigger::kForRow) && trigger.has(operations);
+    return trigger.is_enabled(execution.runtime().is_replica()) && trigger.has(Trigger::kForRow) &&
+           trigger.has(operations);
   });
 }
 
 std::unique_ptr<TableTriggers> TableTriggers::find(Execution& execution, const Table& table,
                                                    Trigger::Flags operations) {
   const auto matters = [&](const Trigger& trigger) {
-    return trigger.is_enabled() && trigger.has(operations);
+    return trigger.is_enabled(execution.runtime().is_replica()) && trigger.has(operations);
   };
   if (std::ranges::none_of(table.triggers, matters)) return nullptr;
   return std::make_unique<TableTriggers>(execution, table, operations);
@@ -63,20 +64,23 @@ std::unique_ptr<TableTriggers> TableTriggers::find(Execution& execution, const T
 TableTriggers::TableTriggers(Execution& execution, const Table& table, Trigger::Flags operations)
     : execution_(execution), table_(table), operations_(operations) {
   for (const Trigger& trigger : table.triggers) {
-    if (!trigger.is_enabled() || !trigger.has(Trigger::kBefore) || !trigger.has(operations)) continue;
+    if (!trigger.is_enabled(execution.runtime().is_replica()) || !trigger.has(Trigger::kBefore) ||
+        !trigger.has(operations))
+      continue;
     execution.runs_statements = true;
     if (trigger.has(Trigger::kForRow)) before_rows_ |= trigger.flags & operations;
   }
 }
 
 bool TableTriggers::has(Trigger::Flags occasion) const {
-  return (occasion & operations_) != 0 &&
-         std::ranges::any_of(table_.triggers, [&](const Trigger& each) { return each.fires_on(occasion); });
+  return (occasion & operations_) != 0 && std::ranges::any_of(table_.triggers, [&](const Trigger& each) {
+           return each.fires_on(occasion, execution_.runtime().is_replica());
+         });
 }
 
 bool TableTriggers::fires(const Trigger& trigger, Trigger::Flags occasion, const Value* old_row,
                           const Value* new_row) {
-  if (!trigger.fires_on(occasion)) return false;
+  if (!trigger.fires_on(occasion, execution_.runtime().is_replica())) return false;
   if ((occasion & Trigger::kUpdate) != 0 && !trigger.columns.empty() &&
       std::ranges::none_of(trigger.columns,
                            [this](std::uint16_t column) -> bool { return assigned_[column]; }))
@@ -86,6 +90,7 @@ bool TableTriggers::fires(const Trigger& trigger, Trigger::Flags occasion, const
 }
 
 void TableTriggers::begin_statement() {
+  if (execution_.runtime().is_applying_row()) return;
   Runtime& runtime = execution_.runtime();
   for (const Trigger::Flags operation : {Trigger::kInsert, Trigger::kUpdate, Trigger::kDelete}) {
     const Trigger::Flags occasion = Trigger::kBefore | operation;
@@ -130,6 +135,7 @@ void TableTriggers::after_row(const RowChange& change, Turn turn) {
 }
 
 void TableTriggers::end_statement() {
+  if (execution_.runtime().is_applying_row()) return;
   packed_.clear();
   for (const Trigger::Flags operation : {Trigger::kDelete, Trigger::kUpdate, Trigger::kInsert}) {
     const Trigger::Flags occasion = Trigger::kAfter | operation;
@@ -183,7 +189,7 @@ void fire_truncate_triggers(Runtime& runtime, std::span<const Oid> tables, Trigg
   for (const Oid oid : tables) {
     const Table& table = *catalog->tables.at(oid);
     for (const Trigger& trigger : table.triggers) {
-      if (!trigger.fires_on(timing | Trigger::kTruncate)) continue;
+      if (!trigger.fires_on(timing | Trigger::kTruncate, runtime.is_replica())) continue;
       const Runtime::SeenByCallees present(runtime);
       Arena arena(runtime.memory);
       if (condition_holds(trigger, table, nullptr, nullptr, {&runtime, &arena}))

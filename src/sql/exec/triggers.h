@@ -49,7 +49,8 @@ class TableTriggers {
 };
 
 // Whether any that is enabled fires for each row of one of these operations.
-[[nodiscard]] bool has_row_triggers(const Table& table, Trigger::Flags operations);
+[[nodiscard]] bool has_row_triggers(const Execution& execution, const Table& table,
+                                    Trigger::Flags operations);
 // Unless the trigger has been dropped meanwhile.
 void fire_queued_trigger(Runtime& runtime, const QueuedEvent& event);
 // `timing` is kBefore or kAfter. The tables must be locked.

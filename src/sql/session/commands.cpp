@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/ddl/ddl.h"
+#include "sql/ddl/subscriptions.h"
 #include "sql/exec/operators.h"
 #include "sql/replication_slots.h"
 #include "sql/routine/calls.h"
@@ -366,6 +367,8 @@ std::string Commands::run(Portal& portal, bool among_others) {
       break;
   }
   const Override busy(runtime_.frame().bars_writes, true);
+  if (is_about_subscription(node))
+    return run_subscription_statement(runtime_, node, in_block, [&] { block_.end_implicit(); });
   const std::string_view concurrent = concurrent_command(node);
   if (concurrent.empty()) return run_ddl(runtime_, node);
   return run_alone(concurrent, [&] { return run_concurrent_ddl(runtime_, node, control_of(block_)); });

@@ -51,6 +51,11 @@ SessionInfo ShownActivity::read(std::optional<Wait> answer_awaits) const {
   if (info.state != "idle" && transaction_started_ != kNever)
     info.transaction_age = info.seen_at - transaction_started_;
   if (script_) info.statement = text_.empty() ? clip_to_bytes(script_->text(), kShownBytes) : text_;
+  // A URI has its password without that word.
+  const std::string words = lowercase(info.statement);
+  if (const std::size_t at = words.find("connection", words.find("subscription"));
+      at != std::string::npos && words.contains("://"))
+    info.statement = info.statement.substr(0, at) + "CONNECTION ...";
   if (const std::size_t at = lowercase(info.statement).find("password"); at != std::string::npos) {
     info.statement = info.statement.substr(0, at) + "PASSWORD ...";
   }

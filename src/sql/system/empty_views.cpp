@@ -18,10 +18,6 @@ constexpr auto kEmptyViews = std::to_array<EmptyView>({
      "polwithcheck"},
     {3381, "pg_statistic_ext",
      "oid: oid stxrelid stxnamespace stxowner name: stxname int2: stxstattarget _char: stxkind"},
-    {6100, "pg_subscription",
-     "oid: oid subdbid subowner name: subname subslotname text: subconninfo subsynccommit suborigin _text: "
-     "subpublications char: substream subtwophasestate bool: subenabled subbinary subdisableonerr "
-     "subpasswordrequired subrunasowner subfailover"},
     {3541, "pg_range", "oid: rngtypid rngsubtype rngmultitypid rngcollation rngsubopc"},
     {1213, "pg_tablespace", "oid: oid spcowner name: spcname _text: spcacl spcoptions"},
     {3118, "pg_foreign_table", "oid: ftrelid ftserver _text: ftoptions"},

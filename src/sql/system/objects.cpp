@@ -5,8 +5,10 @@
 
 #include "sql/catalog/publications.h"
 #include "sql/catalog/routine.h"
+#include "sql/catalog/subscriptions.h"
 #include "sql/exec/runtime.h"
 #include "sql/system/publication_views.h"
+#include "sql/system/subscription_views.h"
 #include "sql/system/trigger_views.h"
 
 namespace tideline::sql {
@@ -34,6 +36,7 @@ class Lister {
     describe(kPublicSchemaOid, kPgNamespaceOid, "standard public schema");
     for (const auto& [oid, schema] : catalog_.schemas) describe(oid, kPgNamespaceOid, schema->comment);
     for (const auto& [oid, each] : publications_of(catalog_)) describe(oid, kPgPublicationOid, each.comment);
+    for (const auto& [oid, each] : catalog_.subscriptions) describe(oid, kPgSubscriptionOid, each->comment);
     for (const auto& [oid, type] : catalog_.types) add_type(*type);
     for (const auto& [oid, routine] : catalog_.routines) describe(oid, kPgProcOid, routine->comment);
     for (const auto& [oid, table] : catalog_.tables) add_table(*table);

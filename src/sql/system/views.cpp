@@ -2,6 +2,7 @@
 
 #include "sql/system/partition_views.h"
 #include "sql/system/publication_views.h"
+#include "sql/system/subscription_views.h"
 #include "sql/system/trigger_views.h"
 #include "sql/system/view_builder.h"
 #include "sql/types/object_names.h"
@@ -86,6 +87,7 @@ std::span<const SystemView> system_views() {
     add_type_views(all);
     add_routine_views(all);
     add_publication_views(all);
+    add_subscription_views(all);
     add_trigger_views(all);
     add_partition_views(all);
     add_dependency_views(all);

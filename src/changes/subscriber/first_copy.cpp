@@ -1,0 +1,231 @@
+#include "changes/subscriber/first_copy.h"
+
+#include <deque>
+
+#include "base/logging.h"
+#include "changes/subscriber/publisher_catalog.h"
+#include "runtime/either_stop.h"
+#include "runtime/fault.h"
+#include "sql/types/text.h"
+
+namespace tideline::changes {
+namespace {
+
+using sql::SqlError;
+
+constexpr std::size_t kCopiers = 4;
+constexpr std::uint64_t kSplitFromBytes = 16 * kMiB;
+constexpr std::size_t kPieceBytes = 64 * kKiB;
+
+struct TableToCopy {
+  const sql::Table* table = nullptr;
+  sql::Oid entry = 0;
+  sql::Subscriber::TableName name;
+  RemoteTable remote;
+  std::uint64_t pages = 0;  // On the publisher. Zero unless it is copied in parts.
+};
+
+// Rethrows the first error, having stopped the others.
+void side_by_side(std::size_t count, const std::stop_source& all,
+                  const std::function<void(std::size_t)>& work) {
+  std::vector<std::exception_ptr> failures(count);
+  std::atomic<std::size_t> first = count;
+  std::vector<Task> tasks;
+  tasks.reserve(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    tasks.push_back(start_task("sub-copy", [&, index](const std::stop_token& /*stop*/) {
+      try {
+        work(index);
+      } catch (...) {
+        failures[index] = std::current_exception();
+        std::size_t none = count;
+        first.compare_exchange_strong(none, index);
+        all.request_stop();
+      }
+    }));
+  }
+  tasks.clear();
+  if (first < count) std::rethrow_exception(failures[first]);
+}
+
+// A session on each side.
+class Copier {
+ public:
+  Copier(const Assignment& assignment, const std::string& snapshot, const std::stop_token& stop)
+      : session(assignment, stop),
+        assignment_(assignment),
+        link_(assignment.connect(PublisherLink::Kind::kPlain, session.ended())) {
+    link_.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    link_.query("SET TRANSACTION SNAPSHOT " + sql::quote_literal(snapshot));
+  }
+
+  // Leaves its transaction open.
+  void copy(const TableToCopy& table, std::size_t part = 0) {
+    const sql::Oid oid = table.table->oid;
+    const std::string_view format = assignment_.subscription.binary ? " (FORMAT binary)" : "";
+    const std::string columns = quoted_list(table.remote.columns);
+    assignment_.show([&](sql::SubscriptionActivity& shown) { shown.copying.insert(oid); });
+    session.begin();
+    // Parts commit together, so two rows with one unique key would wait for each other for ever.
+    if (table.pages > 0) session.run("SET LOCAL lock_timeout = '1min'");
+    require_same_table(table);
+    link_.start_copy(fmt::format("COPY (SELECT {} FROM {}{} WHERE {}) TO STDOUT{}", columns,
+                                 table.remote.is_partitioned ? "" : "ONLY ", quoted_name(table.name),
+                                 condition(table, part), format));
+    session.as_owner_of(*table.table, [&] {
+      session.copy(fmt::format("COPY {} {} FROM STDIN{}", quoted_name(table.name),
+                               columns.empty() ? "" : "(" + columns + ")", format),
+                   [this, ended = false]() mutable { return next_piece(ended); });
+    });
+  }
+
+  [[nodiscard]] PublisherLink& link() { return link_; }
+
+  LocalSession session;
+
+ private:
+  void require_same_table(const TableToCopy& table) {
+    sql::Runtime& runtime = session.runtime();
+    sql::must(runtime.transaction.lock_table(table.table->oid, txn::LockMode::kRead));
+    const sql::CatalogPtr catalog = runtime.latest_catalog();
+    const sql::RelationName* found = runtime.resolve(*catalog, table.name.first, table.name.second);
+    if (found != nullptr && found->oid == table.table->oid &&
+        catalog->find_table(found->oid)->owner == table.table->owner)
+      return;
+    throw SqlError(sql::sqlstate::kSerializationFailure, "table {} was changed before its copy began",
+                   quoted_name(table.name));
+  }
+
+  static std::string condition(const TableToCopy& table, std::size_t part) {
+    std::string text = table.remote.filter.empty() ? "true" : "(" + table.remote.filter + ")";
+    if (table.pages == 0) return text;
+    text += fmt::format(" AND ctid >= '({},0)'", table.pages * part / kCopiers);
+    if (part + 1 < kCopiers) text += fmt::format(" AND ctid < '({},0)'", table.pages * (part + 1) / kCopiers);
+    return text;
+  }
+
+  std::optional<ByteView> next_piece(bool& ended) {
+    piece_.clear();
+    while (!ended && piece_.size() < kPieceBytes) {
+      const std::optional<ByteView> row = link_.receive(1s);
+      ended = !row;
+      piece_ += row.value_or("");
+    }
+    return piece_.empty() ? std::nullopt : std::optional<ByteView>(piece_);
+  }
+
+  const Assignment& assignment_;
+  PublisherLink link_;
+  Bytes piece_;
+};
+
+void require_emptied(LocalSession& session, const TableToCopy& table) {
+  require_success(session.sql().parse("", "SELECT 1 FROM " + quoted_name(table.name) + " LIMIT 1", {}));
+  const bool has_rows = session.execute("", {});
+  require_success(session.sql().sync());
+  if (!has_rows) return;
+  throw SqlError(sql::sqlstate::kNotInPrerequisiteState, "table {} has only a part of its first copy",
+                 quoted_name(table.name))
+      .with_hint("Delete its rows, and it is copied again.");
+}
+
+std::vector<TableToCopy> tables_to_copy(const sql::Subscription& subscription, LocalSession& session,
+                                        const sql::Catalog& catalog) {
+  const auto progress = session.progress();
+  std::vector<TableToCopy> tables;
+  for (const auto& [oid, subscribed] : subscription.tables) {
+    const sql::Table* table = catalog.find_table(oid);
+    const auto copied = progress.find(subscribed.entry);
+    if (table == nullptr || !subscribed.wants_copy ||
+        (copied != progress.end() && copied->second.position != Lsn()))
+      continue;
+    tables.push_back(
+        {table, subscribed.entry, {std::string(sql::schema_name(catalog, table->schema)), table->name}});
+    if (copied != progress.end()) require_emptied(session, tables.back());
+  }
+  return tables;
+}
+
+// Under the snapshot. The locks keep a rewrite from making a table look empty to it.
+void describe(PublisherLink& link, const sql::Subscription& subscription, std::vector<TableToCopy>& tables) {
+  const RemoteTables published = read_published_tables(link, subscription);
+  for (TableToCopy& table : tables) {
+    const auto found = published.find(table.name);
+    if (found == published.end()) {
+      throw SqlError(sql::sqlstate::kUndefinedTable, "table {} is not published", quoted_name(table.name))
+          .with_hint("Publish it, or run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
+    }
+    table.remote = found->second;
+    if (link.is_tideline()) continue;
+    link.query("LOCK TABLE " + quoted_name(table.name) + " IN ACCESS SHARE MODE");
+    const std::string literal = sql::quote_literal(quoted_name(table.name));
+    if (!link.query(
+                 fmt::format("SELECT FROM pg_class WHERE relfilenode <> pg_relation_filenode(oid) AND oid IN"
+                             " (SELECT {0}::regclass UNION SELECT relid FROM pg_partition_tree({0}))",
+                             literal))
+             .empty()) {
+      throw SqlError(sql::sqlstate::kSerializationFailure, "the publisher rewrote table {} as its copy began",
+                     quoted_name(table.name));
+    }
+    // Older releases would read the whole table for each part. Triggers of two parts might wait for each
+    // other.
+    if (link.major_version() < 14 || table.table->calls_routines || has_replica_triggers(*table.table))
+      continue;
+    for (const auto& row :
+         link.query(fmt::format("SELECT pg_relation_size({0}) / current_setting('block_size')::int"
+                                " WHERE pg_table_size({0}) >= {1}",
+                                literal, kSplitFromBytes),
+                    1))
+      table.pages = std::stoull(row[0]);
+  }
+}
+
+}  // namespace
+
+void copy_new_tables(const Assignment& assignment, LocalSession& session, const std::string& system_id) {
+  const sql::CatalogPtr catalog = session.runtime().latest_catalog();
+  std::vector<TableToCopy> tables = tables_to_copy(assignment.subscription, session, *catalog);
+  assignment.show([&](sql::SubscriptionActivity& shown) { shown.tables_to_copy = tables.size(); });
+  if (tables.empty()) return;
+
+  // Only a new slot gives a snapshot with a position. It goes with this connection.
+  PublisherLink exporter = assignment.connect(PublisherLink::Kind::kReplication, session.ended());
+  const std::vector<std::string> slot = exporter.query_row(
+      fmt::format("CREATE_REPLICATION_SLOT tideline_copy_{:x} TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT",
+                  random_id()),
+      3);
+  const sql::PublisherPosition snapshot{system_id, sql::must(Lsn::parse(slot[1]))};
+  const EitherStop stop(session.ended());
+  std::deque<Copier> copiers;
+  while (copiers.size() < kCopiers) copiers.emplace_back(assignment, slot[2], stop.token());
+  describe(copiers[0].link(), assignment.subscription, tables);
+
+  const auto finish = [&](Copier& copier, const TableToCopy& table) {
+    copier.session.commit(table.entry, snapshot);
+    report_info("subscription.copied", "subscription {} has copied table {}", assignment.subscription.name,
+                quoted_name(table.name));
+    assignment.show([&](sql::SubscriptionActivity& shown) {
+      shown.copying.erase(table.table->oid);
+      --shown.tables_to_copy;
+      shown.error.reset();
+    });
+  };
+  std::atomic<std::size_t> next = 0;
+  side_by_side(kCopiers, stop.source(), [&](std::size_t copier) {
+    for (std::size_t at = next++; at < tables.size(); at = next++) {
+      if (tables[at].pages > 0) continue;
+      copiers[copier].copy(tables[at]);
+      finish(copiers[copier], tables[at]);
+    }
+  });
+  for (const TableToCopy& table : tables) {
+    if (table.pages == 0) continue;
+    side_by_side(kCopiers, stop.source(), [&](std::size_t part) { copiers[part].copy(table, part); });
+    for (Copier& copier : copiers) copier.session.hold_definition();
+    for (std::size_t part = 1; part < kCopiers; ++part) copiers[part].session.commit(table.entry, {});
+    sql::must(fault_point("subscription.parts_committed"));
+    finish(copiers[0], table);
+  }
+}
+
+}  // namespace tideline::changes

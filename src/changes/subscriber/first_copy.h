@@ -1,0 +1,11 @@
+#pragma once
+
+#include "changes/subscriber/local_session.h"
+
+namespace tideline::changes {
+
+// Copies the tables that still want it, side by side and under one snapshot of the publisher. Each commits
+// with that snapshot's position. `session` has no transaction open.
+void copy_new_tables(const Assignment& assignment, LocalSession& session, const std::string& system_id);
+
+}  // namespace tideline::changes

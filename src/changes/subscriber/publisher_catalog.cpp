@@ -1,0 +1,102 @@
+#include "changes/subscriber/publisher_catalog.h"
+
+#include "sql/types/text.h"
+
+namespace tideline::changes {
+namespace {
+
+using sql::SqlError;
+
+RemoteTables tables_of_publication(PublisherLink& link, const std::string& publication) {
+  const bool has_lists = link.major_version() >= 15;
+  RemoteTables tables;
+  const std::string text = fmt::format(
+      "SELECT t.schemaname, t.tablename, c.relkind, {}, a.attname FROM pg_publication_tables t"
+      " JOIN pg_namespace n ON n.nspname = t.schemaname"
+      " JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename"
+      " LEFT JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped{}{}"
+      " WHERE t.pubname = {} ORDER BY a.attnum",
+      has_lists ? "t.rowfilter" : "NULL", has_lists ? " AND a.attname = ANY (t.attnames)" : "",
+      link.major_version() < 18 ? " AND a.attgenerated = ''" : "", sql::quote_literal(publication));
+  for (std::vector<std::string>& row : link.query(text, 5)) {
+    RemoteTable& table = tables[{row[0], row[1]}];
+    table.is_partitioned = row[2] == "p";
+    table.filter = row[3];
+    if (!row[4].empty()) table.columns.push_back(std::move(row[4]));
+  }
+  return tables;
+}
+
+// Where one publication has a partitioned table and another its partitions, changes come as the former's.
+void leave_out_covered_partitions(PublisherLink& link, RemoteTables& tables) {
+  for (const auto& [name, table] : RemoteTables(tables)) {
+    if (!table.is_partitioned) continue;
+    const std::string text = fmt::format(
+        "SELECT n.nspname, c.relname FROM pg_partition_tree({}) t JOIN pg_class c ON c.oid = t.relid"
+        " JOIN pg_namespace n ON n.oid = c.relnamespace WHERE t.level > 0",
+        sql::quote_literal(quoted_name(name)));
+    for (const std::vector<std::string>& row : link.query(text, 2)) tables.erase({row[0], row[1]});
+  }
+}
+
+}  // namespace
+
+std::string quoted_list(std::span<const std::string> names) {
+  std::string list;
+  for (const std::string& name : names) {
+    list += list.empty() ? "\"" : ",\"";
+    for (const char letter : name) list.append(letter == '"' ? 2 : 1, letter);
+    list += '"';
+  }
+  return list;
+}
+
+std::string quoted_name(const sql::Subscriber::TableName& name) {
+  return quoted_list({&name.first, 1}) + "." + quoted_list({&name.second, 1});
+}
+
+void require_publications(PublisherLink& link, const sql::Subscription& subscription) {
+  for (const std::string& name : subscription.publications) {
+    if (!link.query("SELECT 1 FROM pg_publication WHERE pubname = " + sql::quote_literal(name)).empty())
+      continue;
+    throw SqlError(sql::sqlstate::kUndefinedObject, "publication \"{}\" does not exist on the publisher",
+                   name);
+  }
+}
+
+RemoteTables read_published_tables(PublisherLink& link, const sql::Subscription& subscription) {
+  require_publications(link, subscription);
+  RemoteTables all;
+  for (const std::string& publication : subscription.publications) {
+    for (const auto& [name, table] : tables_of_publication(link, publication)) {
+      const auto [entry, is_new] = all.emplace(name, table);
+      RemoteTable& known = entry->second;
+      if (is_new) continue;
+      if (known.columns != table.columns)
+        throw sql::unsupported("publishing different columns of table " + quoted_name(name) +
+                               " to one subscription");
+      const bool has_all_rows = known.filter.empty() || table.filter.empty();
+      known.filter = has_all_rows ? "" : fmt::format("({}) OR ({})", known.filter, table.filter);
+    }
+  }
+  if (subscription.publications.size() > 1) leave_out_covered_partitions(link, all);
+  return all;
+}
+
+sql::PublisherPosition identify_publisher(PublisherLink& link) {
+  const std::vector<std::string> row = link.query_row("IDENTIFY_SYSTEM", 3);
+  return {row[0], sql::must(Lsn::parse(row[2]))};
+}
+
+Lsn confirmed_position_of(PublisherLink& link, const std::string& slot) {
+  const PublisherLink::Rows rows = link.query(
+      "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE plugin = 'pgoutput' AND slot_name = " +
+          sql::quote_literal(slot),
+      1);
+  if (rows.empty() || rows[0][0].empty())
+    throw SqlError(sql::sqlstate::kUndefinedObject,
+                   "the publisher has no replication slot \"{}\" for pgoutput", slot);
+  return sql::must(Lsn::parse(rows[0][0]));
+}
+
+}  // namespace tideline::changes

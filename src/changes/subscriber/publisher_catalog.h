@@ -1,0 +1,31 @@
+// What a subscription asks its publisher about tables and slots.
+#pragma once
+
+#include "changes/subscriber/publisher_link.h"
+#include "sql/catalog/subscriptions.h"
+#include "sql/subscriber.h"
+
+namespace tideline::changes {
+
+// As all the subscription's publications together have it.
+struct RemoteTable {
+  std::vector<std::string> columns;
+  std::string filter;  // Empty for all rows.
+  bool is_partitioned = false;
+};
+using RemoteTables = std::map<sql::Subscriber::TableName, RemoteTable>;
+
+[[nodiscard]] std::string quoted_name(const sql::Subscriber::TableName& name);
+// "a", "b". Always in quotes, as the two sides may reserve different words.
+[[nodiscard]] std::string quoted_list(std::span<const std::string> names);
+
+// Throws if one does not exist. PostgreSQL would only warn, and send none of its changes.
+void require_publications(PublisherLink& link, const sql::Subscription& subscription);
+[[nodiscard]] RemoteTables read_published_tables(PublisherLink& link, const sql::Subscription& subscription);
+
+// The end of its log. Needs a link for replication.
+[[nodiscard]] sql::PublisherPosition identify_publisher(PublisherLink& link);
+// The slot can no longer send commits before this.
+[[nodiscard]] Lsn confirmed_position_of(PublisherLink& link, const std::string& slot);
+
+}  // namespace tideline::changes

@@ -1,0 +1,168 @@
+#include "changes/subscriber/publisher_link.h"
+
+#include <libpq-fe.h>
+
+#include "runtime/foreign_socket.h"
+#include "runtime/promise.h"
+#include "sql/exec/runtime.h"
+
+namespace tideline::changes {
+namespace {
+
+using sql::SqlError;
+
+constexpr Duration kStopCheckGap = 20ms;
+
+std::string one_line(const char* text) {
+  std::string line;
+  for (const char letter : std::string_view(text != nullptr ? text : "")) {
+    if (letter != '\t') line += letter == '\n' ? ' ' : letter;
+  }
+  if (line.ends_with(' ')) line.pop_back();
+  return line;
+}
+
+std::shared_ptr<PGconn> connect(const std::string& conninfo, const std::string& application,
+                                bool replicates) {
+  // The user's text overrides what comes before it, and not what follows.
+  const std::vector<std::pair<const char*, const char*>> options{
+      {"connect_timeout", "10"},
+      {"keepalives_idle", "30"},
+      {"keepalives_interval", "10"},
+      {"keepalives_count", "3"},
+      {"fallback_application_name", application.c_str()},
+      {"dbname", conninfo.c_str()},
+      {"replication", replicates ? "database" : "false"},
+      {"client_encoding", "UTF8"},
+      {nullptr, nullptr}};
+  std::vector<const char*> keys;
+  std::vector<const char*> values;
+  for (const auto& [key, value] : options) {
+    keys.push_back(key);
+    values.push_back(value);
+  }
+  return {PQconnectdbParams(keys.data(), values.data(), 1), PQfinish};
+}
+
+}  // namespace
+
+void check_conninfo_syntax(const std::string& conninfo) {
+  char* complaint = nullptr;
+  PQconninfoOption* options = PQconninfoParse(conninfo.c_str(), &complaint);
+  if (options != nullptr) return PQconninfoFree(options);
+  const std::string text = one_line(complaint);
+  PQfreemem(complaint);
+  throw SqlError(sql::sqlstate::kSyntaxError, "invalid connection string syntax: {}", text);
+}
+
+PublisherLink::PublisherLink(const std::string& conninfo, const std::string& application, Kind kind,
+                             std::stop_token stop)
+    : stop_(std::move(stop)), message_(nullptr, PQfreemem) {
+  // Nothing interrupts libpq's lookup of a name, and only its blocking call gives each host a time limit.
+  const Promise<std::shared_ptr<PGconn>> connected;
+  start_task("sub-connect", [=](const std::stop_token& /*stop*/) {
+    connected.keep(connect(conninfo, application, kind == Kind::kReplication));
+  }).detach();
+  while (!connected.wait_until(now() + kStopCheckGap)) {
+    if (stop_.stop_requested()) throw sql::terminated();
+  }
+  connection_ = connected.get();
+  if (PQstatus(connection_.get()) != CONNECTION_OK) {
+    throw SqlError(kConnectionFailure, "could not connect to the publisher: {}",
+                   one_line(PQerrorMessage(connection_.get())));
+  }
+  PQsetNoticeProcessor(connection_.get(), [](void*, const char*) {}, nullptr);
+  // Values must come exactly and in forms that are read here. Without row_security, a policy that would hide
+  // rows is an error.
+  query(
+      "SET search_path = ''; SET DateStyle = ISO; SET IntervalStyle = postgres; SET extra_float_digits = 3;"
+      "SET bytea_output = hex; SET row_security = off; SET statement_timeout = 0; SET lock_timeout = 0;"
+      "SET idle_in_transaction_session_timeout = 0");
+  if (major_version() >= 14) query("SET idle_session_timeout = 0");
+  if (major_version() >= 17) query("SET transaction_timeout = 0");
+}
+
+int PublisherLink::major_version() const { return PQserverVersion(connection_.get()) / 10000; }
+
+std::string_view PublisherLink::parameter(const char* name) const {
+  const char* value = PQparameterStatus(connection_.get(), name);
+  return value != nullptr ? value : "";
+}
+
+SqlError PublisherLink::broken() const {
+  return {kConnectionFailure, "lost the connection to the publisher: {}",
+          one_line(PQerrorMessage(connection_.get()))};
+}
+
+void PublisherLink::exchange(Duration patience) {
+  if (stop_.stop_requested()) throw sql::terminated();
+  const int unsent = PQflush(connection_.get());
+  if (unsent < 0) throw broken();
+  if (patience > Duration()) await_foreign_socket(PQsocket(connection_.get()), unsent > 0, patience);
+  if (PQconsumeInput(connection_.get()) == 0) throw broken();
+}
+
+PublisherLink::Answer PublisherLink::next_answer() {
+  while (PQisBusy(connection_.get()) != 0) exchange(kStopCheckGap);
+  Answer answer(PQgetResult(connection_.get()), PQclear);
+  if (!answer || PQresultStatus(answer.get()) != PGRES_FATAL_ERROR) return answer;
+  const auto field = [&](int code) { return one_line(PQresultErrorField(answer.get(), code)); };
+  if (field(PG_DIAG_SQLSTATE).empty()) throw broken();
+  SqlError error(kConnectionFailure, "the publisher says: {}", field(PG_DIAG_MESSAGE_PRIMARY));
+  // Those of class 57 would say that this node is stopping.
+  if (!field(PG_DIAG_SQLSTATE).starts_with("57")) error.set_own_state(field(PG_DIAG_SQLSTATE));
+  throw std::move(error).with_detail(field(PG_DIAG_MESSAGE_DETAIL));
+}
+
+PublisherLink::Rows PublisherLink::query(const std::string& text, int columns) {
+  if (PQsetnonblocking(connection_.get(), 1) != 0 || PQsendQuery(connection_.get(), text.c_str()) == 0)
+    throw broken();
+  Rows rows;
+  while (const Answer answer = next_answer()) {
+    if (PQnfields(answer.get()) < columns)
+      throw SqlError(sql::sqlstate::kProtocolViolation, "the publisher's answer has too few columns");
+    rows.assign(PQntuples(answer.get()), {});
+    for (int row = 0; std::cmp_less(row, rows.size()); ++row) {
+      for (int column = 0; column < columns; ++column)
+        rows[row].emplace_back(PQgetvalue(answer.get(), row, column));
+    }
+  }
+  return rows;
+}
+
+std::vector<std::string> PublisherLink::query_row(const std::string& text, int columns) {
+  Rows rows = query(text, columns);
+  if (rows.size() != 1)
+    throw SqlError(sql::sqlstate::kProtocolViolation, "the publisher did not answer with one row");
+  return std::move(rows[0]);
+}
+
+void PublisherLink::start_copy(const std::string& text) {
+  if (PQsendQuery(connection_.get(), text.c_str()) == 0) throw broken();
+  const ExecStatusType status = PQresultStatus(next_answer().get());
+  if (status != PGRES_COPY_OUT && status != PGRES_COPY_BOTH)
+    throw SqlError(sql::sqlstate::kProtocolViolation, "the publisher did not start to send");
+}
+
+std::optional<ByteView> PublisherLink::receive(Duration patience) {
+  char* data = nullptr;
+  int size = PQgetCopyData(connection_.get(), &data, 1);
+  if (size == 0) {
+    exchange(std::min(patience, kStopCheckGap));
+    size = PQgetCopyData(connection_.get(), &data, 1);
+  }
+  message_.reset(data);
+  if (size >= 0) return ByteView(data, size);
+  if (size != -1) throw broken();
+  while (next_answer()) {  // Only these say whether the end is a failure.
+  }
+  return std::nullopt;
+}
+
+void PublisherLink::send(ByteView message) {
+  if (PQputCopyData(connection_.get(), message.data(), static_cast<int>(message.size())) < 0 ||
+      PQflush(connection_.get()) < 0)
+    throw broken();
+}
+
+}  // namespace tideline::changes

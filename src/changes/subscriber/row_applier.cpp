@@ -1,0 +1,237 @@
+#include "changes/subscriber/row_applier.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "changes/subscriber/publisher_catalog.h"
+#include "sql/catalog/publications.h"
+
+namespace tideline::changes {
+namespace {
+
+using incoming::Field;
+using incoming::RowChange;
+using sql::SqlError;
+
+constexpr std::size_t kMostStatements = 32;  // For one table.
+constexpr std::size_t kMostShownBytes = 64;
+constexpr sql::SqlState kNoDataFound = "P0002";
+
+std::string name_of(const incoming::Relation& relation) {
+  return quoted_name({relation.schema, relation.name});
+}
+
+bool fits(const RowChange& change, const incoming::Relation& relation) {
+  const std::size_t columns = relation.columns.size();
+  return change.identity().size() == columns &&
+         (change.action == RowChange::kDelete || change.after.size() == columns);
+}
+
+// This table's own identity if the publisher sends it, as with REPLICA IDENTITY FULL. Else the publisher's.
+std::vector<std::size_t> key_of(const incoming::Relation& remote, const sql::Table& table) {
+  std::vector<std::size_t> sent;
+  for (std::size_t at = 0; at < remote.columns.size(); ++at) {
+    if (remote.in_identity[at]) sent.push_back(at);
+  }
+  const sql::Index* index = sql::identity_index_of(table);
+  if (index == nullptr) index = table.primary_key();
+  if (index == nullptr) return sent;
+  std::vector<std::size_t> own;
+  for (const sql::KeyPart& part : index->parts) {
+    const auto found = std::ranges::find(sent, table.columns[part.column].name,
+                                         [&](std::size_t at) { return remote.columns[at]; });
+    if (found == sent.end()) return sent;
+    own.push_back(*found);
+  }
+  return own;
+}
+
+}  // namespace
+
+void RowApplier::learn(const incoming::Relation& relation) {
+  Target& target = targets_[relation.id];
+  forget_statements(target);
+  target = {.remote = relation};
+}
+
+void RowApplier::forget_statements(Target& target) {
+  for (const auto& [form, name] : std::exchange(target.statements, {})) session_.sql().close_statement(name);
+}
+
+RowApplier::Target& RowApplier::target_of(std::uint32_t relation) {
+  const auto found = targets_.find(relation);
+  if (found == targets_.end())
+    throw SqlError(sql::sqlstate::kProtocolViolation,
+                   "the publisher changed a table that it has not described");
+  Target& target = found->second;
+  // Under the lock, the name keeps its meaning and the table its owner.
+  for (sql::Runtime& runtime = session_.runtime();; resolve(target)) {
+    if (target.table == nullptr) continue;
+    sql::must(runtime.transaction.lock_table(target.table->oid, txn::LockMode::kRead));
+    if (target.catalog == runtime.latest_catalog()) return target;
+  }
+}
+
+void RowApplier::resolve(Target& target) {
+  sql::Runtime& runtime = session_.runtime();
+  forget_statements(target);
+  target.catalog = runtime.latest_catalog();
+  const sql::RelationName* found = runtime.resolve(*target.catalog, target.remote.schema, target.remote.name);
+  target.table = found != nullptr ? target.catalog->find_table(found->oid) : nullptr;
+  if (target.table == nullptr) {
+    throw SqlError(sql::sqlstate::kUndefinedTable, "table {} is published, but does not exist here",
+                   name_of(target.remote))
+        .with_hint("Create it, and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
+  }
+  target.key = key_of(target.remote, *target.table);
+  const auto copied = copied_at_.find(target.table->oid);
+  target.wanted_from = copied != copied_at_.end() ? copied->second : Lsn::max();
+  if (copied == copied_at_.end() && reported_strangers_.insert(target.table->oid).second) {
+    report_warning("subscription.new_table",
+                   "subscription {} leaves table {} out until REFRESH PUBLICATION copies it", subscription_,
+                   name_of(target.remote));
+  }
+}
+
+void RowApplier::lay_out(const Target& target, const RowChange& change) {
+  const auto add = [this](const Field& field) {
+    parameters_.push_back({field.kind == Field::kNull ? std::nullopt : std::optional(field.bytes),
+                           field.kind == Field::kBinary ? sql::WireFormat::kBinary : sql::WireFormat::kText});
+  };
+  form_.assign(1, change.action);
+  parameters_.clear();
+  for (const Field& field : change.after) {
+    form_ += field.kind == Field::kUnchanged ? 'u' : 'v';
+    if (field.kind != Field::kUnchanged) add(field);
+  }
+  if (change.action == RowChange::kInsert) return;
+  for (const std::size_t at : target.key) {
+    const Field& field = change.identity()[at];
+    form_ += field.kind;
+    if (field.kind != Field::kNull) add(field);
+  }
+}
+
+std::string RowApplier::condition_for(const Target& target, const RowChange& change,
+                                      std::size_t parameters_before) {
+  std::vector<std::string> tests;
+  for (const std::size_t at : target.key) {
+    const Field::Kind kind = change.identity()[at].kind;
+    if (kind == Field::kUnchanged) break;
+    const std::string column = quoted_list({&target.remote.columns[at], 1});
+    tests.push_back(kind == Field::kNull ? column + " IS NULL"
+                                         : fmt::format("{} = ${}", column, ++parameters_before));
+  }
+  if (tests.empty() || tests.size() < target.key.size()) {
+    throw SqlError(sql::sqlstate::kNotInPrerequisiteState,
+                   "the publisher did not say which row of table {} it changed", name_of(target.remote));
+  }
+  return fmt::format(" WHERE {}", fmt::join(tests, " AND "));
+}
+
+std::string RowApplier::statement_for(const Target& target, const RowChange& change) {
+  const std::string table = name_of(target.remote);
+  if (change.action == RowChange::kDelete) return "DELETE FROM " + table + condition_for(target, change, 0);
+  if (change.after.empty() && change.action == RowChange::kInsert)
+    return "INSERT INTO " + table + " DEFAULT VALUES";
+  std::vector<std::string> values;
+  std::size_t parameters = 0;
+  for (const Field& field : change.after) {
+    const std::string column = quoted_list({&target.remote.columns[values.size()], 1});
+    if (field.kind == Field::kUnchanged && change.action == RowChange::kInsert) {
+      throw SqlError(sql::sqlstate::kNotInPrerequisiteState,
+                     "the publisher left column {} out of a new row of table {}", column, table)
+          .with_hint("A table whose rows can enter a row filter needs REPLICA IDENTITY FULL there.");
+    }
+    const std::string value = field.kind == Field::kUnchanged ? column : fmt::format("${}", ++parameters);
+    values.push_back(change.action == RowChange::kInsert ? value : fmt::format("{} = {}", column, value));
+  }
+  if (change.action == RowChange::kUpdate)
+    return fmt::format("UPDATE {} SET {}{}", table, fmt::join(values, ", "),
+                       condition_for(target, change, parameters));
+  return fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES ({})", table,
+                     quoted_list(target.remote.columns), fmt::join(values, ", "));
+}
+
+const std::string& RowApplier::prepare(Target& target, const std::function<std::string()>& text) {
+  if (const auto known = target.statements.find(form_); known != target.statements.end())
+    return known->second;
+  if (target.statements.size() == kMostStatements) forget_statements(target);
+  // Longer than any name in SQL, so that no trigger can put another statement in its place.
+  std::string name = fmt::format("{:<{}}", ++statements_made_, sql::kMaxNameBytes + 1);
+  require_success(session_.sql().parse(name, text(), {}));
+  return target.statements[form_] = std::move(name);
+}
+
+void RowApplier::anticipate(const RowChange& change) {
+  const auto target = targets_.find(change.relation);
+  if (target == targets_.end() || !fits(change, target->second.remote)) return;
+  lay_out(target->second, change);
+  const auto statement = target->second.statements.find(form_);
+  if (statement != target->second.statements.end())
+    session_.sql().anticipate(statement->second, parameters_, false);
+}
+
+void RowApplier::apply(const RowChange& change, Lsn commit) {
+  Target& target = target_of(change.relation);
+  if (commit < target.wanted_from) return;
+  if (!fits(change, target.remote))
+    throw SqlError(sql::sqlstate::kProtocolViolation,
+                   "the publisher sent a row with a wrong number of columns");
+  lay_out(target, change);
+  session_.as_owner_of(*target.table, [&] {
+    const std::string& statement = prepare(target, [&] { return statement_for(target, change); });
+    if (session_.execute(statement, parameters_) || change.action == RowChange::kInsert) return;
+    // A trigger may have called the change off.
+    if (!has_replica_triggers(*target.table) || !has_row(target, change)) throw missing_row(target, change);
+  });
+}
+
+bool RowApplier::has_row(Target& target, const RowChange& change) {
+  lay_out(target, {.action = RowChange::kDelete, .before = change.identity()});
+  form_[0] = 'S';
+  const auto text = [&] {
+    return "SELECT 1 FROM " + name_of(target.remote) + condition_for(target, change, 0);
+  };
+  return session_.execute(prepare(target, text), parameters_);
+}
+
+SqlError RowApplier::missing_row(const Target& target, const RowChange& change) {
+  std::vector<std::string_view> columns;
+  std::vector<std::string_view> values;
+  for (const std::size_t at : target.key) {
+    const Field& field = change.identity()[at];
+    columns.emplace_back(target.remote.columns[at]);
+    values.emplace_back(field.kind == Field::kNull ? "null" : "...");
+    if (field.kind == Field::kText && field.bytes.size() <= kMostShownBytes) values.back() = field.bytes;
+  }
+  return SqlError(kNoDataFound, "the row to {} is missing from table {}",
+                  change.action == RowChange::kUpdate ? "update" : "delete", name_of(target.remote))
+      .with_detail(fmt::format("Key ({})=({}).", fmt::join(columns, ", "), fmt::join(values, ", ")));
+}
+
+void RowApplier::apply(const incoming::Truncation& truncation, Lsn commit) {
+  std::vector<std::string> names;
+  const sql::Table* with_triggers = nullptr;
+  std::vector<sql::CatalogPtr> catalogs;
+  std::set<sql::Oid> owners;
+  for (const std::uint32_t relation : truncation.relations) {
+    const Target& target = target_of(relation);
+    if (commit < target.wanted_from) continue;
+    names.push_back(name_of(target.remote));
+    catalogs.push_back(target.catalog);
+    if (!has_replica_triggers(*target.table)) continue;
+    with_triggers = target.table;
+    owners.insert(target.table->owner);
+  }
+  if (names.empty()) return;
+  if (owners.size() > 1)
+    throw sql::unsupported("one TRUNCATE of tables whose replica triggers have different owners");
+  const auto truncate = [&] {
+    session_.run(fmt::format("TRUNCATE {}{}", fmt::join(names, ", "),
+                             truncation.restarts_identity ? " RESTART IDENTITY" : ""));
+  };
+  with_triggers != nullptr ? session_.as_owner_of(*with_triggers, truncate) : truncate();
+}
+
+}  // namespace tideline::changes

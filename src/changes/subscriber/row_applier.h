@@ -1,0 +1,57 @@
+// Makes the publisher's changes in this shard's tables, each through a prepared statement.
+#pragma once
+
+#include <unordered_map>
+
+#include "changes/subscriber/incoming.h"
+#include "changes/subscriber/local_session.h"
+
+namespace tideline::changes {
+
+class RowApplier {
+ public:
+  // `copied_at` has each subscribed table, with the position before which it needs no commit.
+  RowApplier(LocalSession& session, std::string subscription, std::map<sql::Oid, Lsn> copied_at)
+      : session_(session), subscription_(std::move(subscription)), copied_at_(std::move(copied_at)) {}
+
+  void learn(const incoming::Relation& relation);
+  // A hint that apply() will follow. See Session::anticipate().
+  void anticipate(const incoming::RowChange& change);
+  // Throws if the row is missing, or cannot be written.
+  void apply(const incoming::RowChange& change, Lsn commit);
+  void apply(const incoming::Truncation& truncation, Lsn commit);
+
+ private:
+  struct Target {
+    incoming::Relation remote;
+    // The rest is as of this catalog.
+    sql::CatalogPtr catalog;
+    const sql::Table* table = nullptr;
+    Lsn wanted_from;
+    std::vector<std::size_t> key;                   // The remote columns by which a row is found.
+    std::map<std::string, std::string> statements;  // Their names, by form.
+  };
+
+  Target& target_of(std::uint32_t relation);
+  void resolve(Target& target);
+  void forget_statements(Target& target);
+  // Sets `form_` and `parameters_`.
+  void lay_out(const Target& target, const incoming::RowChange& change);
+  const std::string& prepare(Target& target, const std::function<std::string()>& text);
+  [[nodiscard]] bool has_row(Target& target, const incoming::RowChange& change);
+  [[nodiscard]] static std::string statement_for(const Target& target, const incoming::RowChange& change);
+  [[nodiscard]] static std::string condition_for(const Target& target, const incoming::RowChange& change,
+                                                 std::size_t parameters_before);
+  [[nodiscard]] static sql::SqlError missing_row(const Target& target, const incoming::RowChange& change);
+
+  LocalSession& session_;
+  std::string subscription_;
+  std::map<sql::Oid, Lsn> copied_at_;
+  std::unordered_map<std::uint32_t, Target> targets_;
+  std::set<sql::Oid> reported_strangers_;
+  std::uint64_t statements_made_ = 0;
+  std::string form_;  // All that the text of a change's statement depends on.
+  std::vector<sql::BoundParameter> parameters_;
+};
+
+}  // namespace tideline::changes
