@@ -137,6 +137,13 @@ groups:
         annotations:
           summary: "A consumer of the changes of {{ $labels.shard }} must copy its tables anew."
 
+      - alert: TidelineSubscriptionStopped
+        expr: tideline_concern{kind="subscription_stopped"} == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "A subscription of {{ $labels.shard }} has stopped, and its publisher's disk fills."
+
       - alert: TidelineCertificateEnding
         expr: tideline_concern{kind="certificate_ending"} == 1
         for: 10m

@@ -118,6 +118,13 @@ def test_a_replication_slot_without_a_reader_is_at_last_lost(watched):
     monitor.expect(["SlotLost"], monitor.shows('tideline_concern.*kind="slot_lost"'))
 
 
+def test_a_subscription_without_its_publisher(watched, folder):
+    shard, monitor = watched()
+    shard.sql(f"CREATE SUBSCRIPTION s CONNECTION 'host={folder}/nobody' PUBLICATION p WITH (connect = false)")
+    shard.sql("ALTER SUBSCRIPTION s ENABLE")
+    monitor.expect(["SubscriptionStopped"], monitor.shows('tideline_concern.*kind="subscription_stopped"'))
+
+
 def test_nodes_are_lost_one_after_another(watched):
     shard, monitor = watched()
     shard.kill("n3")

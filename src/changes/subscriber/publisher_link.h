@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
+#include "runtime/clock.h"
 #include "sql/error.h"
 
 struct pg_conn;
