@@ -79,8 +79,8 @@ class Move:
                 payer.terminate()
         summary: dict[str, Any] = lines_of(log.read_text(), "summary")[0]
         stored = int(sql(conninfo, count) or 0) - before
-        say(f"paid on {side}", tps=summary["tps"], acknowledged=summary["done"], stored=stored)
-        if payer.returncode != 0 or stored != summary["done"]:
+        say(f"paid on {side}", tps=summary["tps"], acknowledged=summary["acknowledged"], stored=stored)
+        if payer.returncode != 0 or stored != summary["acknowledged"]:
             raise SystemExit("Payments were lost or doubled.")
 
     def start_comparing(self) -> Callable[[], None]:

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "changes/subscriber/publisher_catalog.h"
 #include "sql/catalog/publications.h"
+#include "sql/types/text.h"
 
 namespace tideline::changes {
 namespace {

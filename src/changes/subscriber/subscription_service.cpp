@@ -4,6 +4,7 @@
 
 #include "changes/subscriber/publisher_catalog.h"
 #include "changes/subscriber/subscription_worker.h"
+#include "runtime/either_stop.h"
 #include "sql/exec/runtime.h"
 
 namespace tideline::changes {
