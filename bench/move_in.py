@@ -3,6 +3,8 @@
 
 import argparse
 import json
+import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -14,10 +16,11 @@ from typing import Any
 
 import shards
 import tools
-from changes import PUBLISH, Publisher, load
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from schema import lines_of
 from shards import sql
+
+from changes import PUBLISH, Publisher, load
 
 PSQL = ["psql", "-XAtq", "-v", "ON_ERROR_STOP=1"]
 EXAMPLES = tools.ROOT / "docs/examples"
@@ -29,7 +32,9 @@ class Source(Publisher):
 
 
 def say(step: str, **figures: object) -> None:
-    rounded = {name: round(value, 1) if isinstance(value, float) else value for name, value in figures.items()}
+    rounded = {
+        name: round(value, 1) if isinstance(value, float) else value for name, value in figures.items()
+    }
     print(json.dumps({"step": step, **rounded}), flush=True)
 
 
@@ -55,8 +60,11 @@ class Move:
 
     def lose_primary(self) -> None:
         lost = self.shard.primary()
-        self.shard.run("cluster", "kill", lost)
-        self.wait_for(self.new, "SELECT true")
+        os.kill(self.shard.pid(lost), signal.SIGKILL)
+        ask = ["tideline", "status", "--json", "--dir", str(self.shard.dir)]
+        self.wait_until(
+            lambda: json.loads(subprocess.run(ask, capture_output=True).stdout)["primary"] not in (None, lost)
+        )
         self.shard.restart(lost)
 
     @contextmanager
@@ -108,7 +116,9 @@ class Move:
         subprocess.run([*PSQL, target], input=statements, check=True, stdout=subprocess.DEVNULL)
 
     def subscribe(self) -> None:
-        schema = subprocess.check_output(["pg_dump", "--schema-only", "--no-owner", "--no-publications", self.old])
+        schema = subprocess.check_output(
+            ["pg_dump", "--schema-only", "--no-owner", "--no-publications", self.old]
+        )
         subprocess.run([*PSQL, self.new], input=schema, check=True, stdout=subprocess.DEVNULL)
         for side in (self.old, self.new):
             sql(side, PUBLISH)
@@ -136,10 +146,15 @@ class Move:
         self.wait_until(lambda: self.catch_up() < 1)
 
     def prepare_way_back(self) -> None:
-        login = conninfo_to_dict(self.new)  # PostgreSQL runs as another user, who may not read the shard's files.
+        login = conninfo_to_dict(
+            self.new
+        )  # PostgreSQL runs as another user, who may not read the shard's files.
         login["password"] = Path(login.pop("passfile")).read_text().splitlines()[0].split(":")[-1]
         source = make_conninfo(**login)
-        sql(self.old, f"CREATE SUBSCRIPTION way_back CONNECTION '{source}' PUBLICATION everything WITH (copy_data = false)")
+        sql(
+            self.old,
+            f"CREATE SUBSCRIPTION way_back CONNECTION '{source}' PUBLICATION everything WITH (copy_data = false)",
+        )
 
     def run(self) -> None:
         say("filled", gigabytes=float(sql(self.old, "SELECT pg_database_size('postgres') / 1e9") or 0))
@@ -165,20 +180,35 @@ class Move:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--port", type=int, help="the first of 100")
+    parser.add_argument("--port", type=int, help="the first of 101")
     parser.add_argument("--receipts", action="store_true", help="each payment also replaces a receipt")
-    defaults = {"accounts": 750_000, "rate": 5000, "clients": 16, "seconds": 10, "cache-mb": 1024, "limit": 600}
+    parser.add_argument("--postgres-dir", default=tools.SCRATCH, help="where PostgreSQL keeps its data")
+    parser.add_argument("--repo", type=Path, help="the shard's repository")
+    parser.add_argument("--set", action="append", default=[], help="a setting of the shard")
+    defaults = {
+        "accounts": 750_000,
+        "rate": 5000,
+        "clients": 16,
+        "seconds": 10,
+        "cache-mb": 1024,
+        "limit": 600,
+        "standbys": 2,
+    }
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     args = parser.parse_args()
     tools.prepare_path()
-    with tempfile.TemporaryDirectory(prefix="tideline-move-", dir=tools.SCRATCH) as folder:
-        args.dir, args.port, args.standbys, args.log_gb = Path(folder), args.port or tools.free_ports(), 2, 1
-        args.set = []
-        old = Source(argparse.Namespace(**vars(args) | {"port": args.port + 99, "standbys": 0}))
-        new = shards.Tideline(args)
+    with (
+        tempfile.TemporaryDirectory(prefix="tideline-move-", dir=tools.SCRATCH) as folder,
+        tempfile.TemporaryDirectory(prefix="tideline-move-", dir=args.postgres_dir) as own,
+    ):
+        args.dir, args.port, args.log_gb = Path(folder), args.port or tools.free_ports(101), 1
+        old = Source(
+            argparse.Namespace(**vars(args) | {"dir": Path(own), "port": args.port + 100, "standbys": 0})
+        )
+        new = shards.Tideline(args, args.repo)
         try:
-            old.up(lambda conninfo: say("filling", output=load(args, conninfo, "fill").strip()))
+            old.up(lambda conninfo: print(end=load(args, conninfo, "fill")))
             new.up(lambda conninfo: None)
             Move(args, old.conninfo(), new).run()
         finally:

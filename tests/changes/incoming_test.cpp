@@ -34,8 +34,9 @@ TEST(Incoming, RefusesCountsBeyondTheMessage) {
 
 TEST(Incoming, FuzzedMessagesAreReadOrRefused) {
   std::mt19937_64 random(1);
-  for (const Bytes& sample : {an_update(), framed('B', 1L, 2L, 3), framed('C', '\0', 1L, 2L, 3L), framed('T', 2, '\2', 7, 8),
-                              framed('D', 7, 'O', short{1}, 'n'), framed('R', 7, "public", "t", 'd', short{1}, '\1', "id", 23, -1)}) {
+  for (const Bytes& sample : {an_update(), framed('B', 1L, 2L, 3), framed('C', '\0', 1L, 2L, 3L),
+                              framed('T', 2, '\2', 7, 8), framed('D', 7, 'O', short{1}, 'n'),
+                              framed('R', 7, "public", "t", 'd', short{1}, '\1', "id", 23, -1)}) {
     EXPECT_EQ(parse(sample).position, Lsn(5));
     for (std::size_t size = 0; size < sample.size(); ++size)
       EXPECT_THROW((void)parse(sample.substr(0, size)), sql::SqlError);

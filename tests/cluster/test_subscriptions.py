@@ -5,7 +5,7 @@ import subprocess
 
 import psycopg
 import pytest
-from harness import ROOT, STEADY, Payments, connect, eventually, sql
+from harness import ROOT, STEADY, Payments, eventually, sql
 from postgres import postgres_program, running_postgres
 
 PAID = "SELECT * FROM payments ORDER BY id"
@@ -101,7 +101,10 @@ def test_it_ends_as_a_postgresql_subscriber_does(lone_node, publisher, postgres,
     sql(publisher, SCHEMA + ROWS)
     for slot, side in {"ours": ours, "theirs": postgres}.items():
         sql(side, SCHEMA + TRIGGERS)
-        sql(side, f"CREATE SUBSCRIPTION {slot} CONNECTION '{publisher}' PUBLICATION feed WITH (binary = {binary})")
+        sql(
+            side,
+            f"CREATE SUBSCRIPTION {slot} CONNECTION '{publisher}' PUBLICATION feed WITH (binary = {binary})",
+        )
         catch_up(side, publisher)
     sql(publisher, ROWS + CHANGES)
     for side in (ours, postgres):
@@ -119,7 +122,10 @@ def test_each_change_is_applied_once_through_failovers(steady_shard, publisher):
     shard = steady_shard
     # Without a key, a doubled row would go unnoticed by the subscription. This many are copied in parts.
     schema = "CREATE TABLE payments (id bigint, amount bigint, note text)"
-    sql(publisher, f"{schema}; INSERT INTO payments SELECT -n, 1, repeat('x', 1000) FROM generate_series(1, 20000) n")
+    sql(
+        publisher,
+        f"{schema}; INSERT INTO payments SELECT -n, 1, repeat('x', 1000) FROM generate_series(1, 20000) n",
+    )
     shard.sql(schema)
     with Payments(publisher) as payments:
         subscribe(shard, publisher, "")
@@ -144,9 +150,12 @@ def test_only_what_is_saved_is_confirmed(new_shard, publisher):
     subscribe(shard, publisher)
     catch_up(shard.conninfo(), publisher)
     shard.signal("n2", signal.SIGKILL)
-    [(before_commit,)] = sql(publisher, "INSERT INTO payments VALUES (1, 1) RETURNING pg_current_wal_insert_lsn()::text")
+    [(before_commit,)] = sql(
+        publisher, "INSERT INTO payments VALUES (1, 1) RETURNING pg_current_wal_insert_lsn()::text"
+    )
     [(sent,)] = eventually(
-        "it is sent", lambda: sql(publisher, f"SELECT now() FROM pg_stat_replication WHERE sent_lsn > '{before_commit}'")
+        "it is sent",
+        lambda: sql(publisher, f"SELECT now() FROM pg_stat_replication WHERE sent_lsn > '{before_commit}'"),
     )
     answer = f"SELECT flush_lsn <= '{before_commit}' FROM pg_stat_replication WHERE reply_time > %s + interval '1s'"
     assert eventually("a later answer", lambda: sql(publisher, answer, [sent])) == [(True,)]
@@ -192,8 +201,11 @@ def test_a_transaction_is_larger_than_the_memory_of_all_sessions(new_shard, publ
 def test_filters_lists_and_a_refresh(lone_node, publisher):
     shard = lone_node
     sql(publisher, "CREATE TABLE t (id int PRIMARY KEY, secret int); CREATE TABLE later (id int)")
-    sql(publisher, """INSERT INTO t SELECT n, n FROM generate_series(1, 5) n; INSERT INTO later VALUES (1);
-        CREATE PUBLICATION low FOR TABLE t (id) WHERE (id < 2); CREATE PUBLICATION "High's" FOR TABLE t (id) WHERE (id > 4)""")
+    sql(
+        publisher,
+        """INSERT INTO t SELECT n, n FROM generate_series(1, 5) n; INSERT INTO later VALUES (1);
+        CREATE PUBLICATION low FOR TABLE t (id) WHERE (id < 2); CREATE PUBLICATION "High's" FOR TABLE t (id) WHERE (id > 4)""",
+    )
     shard.sql("CREATE TABLE t (id bigint PRIMARY KEY)")
     subscribe(shard, publisher, "", publications='low, "High\'s"')
     sql(publisher, "ALTER PUBLICATION low ADD TABLE later")
@@ -234,10 +246,13 @@ def test_rights_refusals_and_dumps(lone_node, publisher, postgres):
     shard.sql("CREATE USER clerk PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO clerk")
     clerk = f"{ours} user=clerk password=secret"
     sql(publisher, "CREATE TABLE t (who text); INSERT INTO t VALUES ('copied')")
-    sql(clerk, """CREATE TABLE t (who text);
+    sql(
+        clerk,
+        """CREATE TABLE t (who text);
         CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.who = current_user; RETURN NEW; END $$;
         CREATE TRIGGER sign BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION public.sign();
-        ALTER TABLE t ENABLE ALWAYS TRIGGER sign""")
+        ALTER TABLE t ENABLE ALWAYS TRIGGER sign""",
+    )
     subscribe(shard, publisher, "")
     catch_up(ours, publisher)
     sql(publisher, "INSERT INTO t VALUES ('streamed')")
