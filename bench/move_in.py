@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Follows docs/moving-in.md: a PostgreSQL ledger moves in under load, through two failovers, and back again."""
+"""Follows docs/moving-in.md: a PostgreSQL ledger moves in under load, through two failovers, and back."""
 
 import argparse
 import json
@@ -69,7 +69,7 @@ class Move:
 
     @contextmanager
     def paying(self, side: str, conninfo: str) -> Iterator[None]:
-        """Begins once payments flow. The generator's own check would run inside the pause, so this counts them."""
+        """Begins once payments flow. It counts them, as the generator's check would lengthen the pause."""
         count = "SELECT sum(postings)::bigint / 2 FROM accounts"
         before = int(sql(conninfo, count) or 0)
         flags = ["--accounts", self.args.accounts, "--clients", self.args.clients, "--rate", self.args.rate]
@@ -153,7 +153,8 @@ class Move:
         source = make_conninfo(**login)
         sql(
             self.old,
-            f"CREATE SUBSCRIPTION way_back CONNECTION '{source}' PUBLICATION everything WITH (copy_data = false)",
+            f"CREATE SUBSCRIPTION way_back CONNECTION '{source}' PUBLICATION everything"
+            " WITH (copy_data = false)",
         )
 
     def run(self) -> None:

@@ -27,7 +27,8 @@ def subscribe(shard, publisher, schema=Payments.TABLE, options="", publications=
 
 def catch_up(subscriber, publisher):
     [(end,)] = sql(publisher, "SELECT pg_logical_emit_message(true, 'mark', '')::text")
-    question = f"""SELECT latest_end_lsn >= '{end}' AND NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r')
+    question = f"""SELECT latest_end_lsn >= '{end}'
+        AND NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r')
         FROM pg_stat_subscription"""
     eventually("the subscriber has all", lambda: sql(subscriber, question) == [(True,)])
 
@@ -58,15 +59,18 @@ def refusal(conninfo, statement):
 SCHEMA = """
 CREATE TYPE mood AS ENUM ('sad', 'glad');
 CREATE SCHEMA "odd 'one";
-CREATE TABLE "odd 'one"."a""b" ("select" varchar(5), f float4, n numeric(6, 2), m mood, j jsonb, d interval, a bytea);
+CREATE TABLE "odd 'one"."a""b"
+  ("select" varchar(5), f float4, n numeric(6, 2), m mood, j jsonb, d interval, a bytea);
 ALTER TABLE "odd 'one"."a""b" REPLICA IDENTITY FULL;
 CREATE TABLE parents (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, body text, at timestamptz);
 CREATE TABLE children (id int PRIMARY KEY, parent int REFERENCES parents ON DELETE CASCADE ON UPDATE CASCADE);
 CREATE TABLE emptied (id serial PRIMARY KEY);
 """
 ROWS = """
-INSERT INTO "odd 'one"."a""b" SELECT e'é\\t''', 0.1, 1.5, 'glad', '{"a": 1}', '1 day', NULL FROM generate_series(1, 3);
-INSERT INTO parents (body, at) SELECT (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 500) n), now()
+INSERT INTO "odd 'one"."a""b" SELECT e'é\\t''', 0.1, 1.5, 'glad', '{"a": 1}', '1 day', NULL
+  FROM generate_series(1, 3);
+INSERT INTO parents (body, at)
+  SELECT (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 500) n), now()
   FROM generate_series(1, 3);
 INSERT INTO children SELECT id, id FROM parents ON CONFLICT DO NOTHING;
 INSERT INTO emptied DEFAULT VALUES;
@@ -82,7 +86,8 @@ TRUNCATE emptied;
 TRIGGERS = """
 CREATE TABLE fired (what text);
 CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-  INSERT INTO public.fired VALUES (concat_ws(' ', TG_NAME, TG_OP, current_setting('session_replication_role')));
+  INSERT INTO public.fired
+    VALUES (concat_ws(' ', TG_NAME, TG_OP, current_setting('session_replication_role')));
   RETURN NULL;
 END $$;
 CREATE TRIGGER plain AFTER INSERT OR UPDATE OR DELETE ON parents FOR EACH ROW EXECUTE FUNCTION note();
@@ -157,7 +162,8 @@ def test_only_what_is_saved_is_confirmed(new_shard, publisher):
         "it is sent",
         lambda: sql(publisher, f"SELECT now() FROM pg_stat_replication WHERE sent_lsn > '{before_commit}'"),
     )
-    answer = f"SELECT flush_lsn <= '{before_commit}' FROM pg_stat_replication WHERE reply_time > %s + interval '1s'"
+    answer = f"SELECT flush_lsn <= '{before_commit}' FROM pg_stat_replication"
+    answer += " WHERE reply_time > %s + interval '1s'"
     assert eventually("a later answer", lambda: sql(publisher, answer, [sent])) == [(True,)]
     shard.run("cluster", "start", "n2")
     shard.await_state("n2", "standby")
@@ -204,7 +210,8 @@ def test_filters_lists_and_a_refresh(lone_node, publisher):
     sql(
         publisher,
         """INSERT INTO t SELECT n, n FROM generate_series(1, 5) n; INSERT INTO later VALUES (1);
-        CREATE PUBLICATION low FOR TABLE t (id) WHERE (id < 2); CREATE PUBLICATION "High's" FOR TABLE t (id) WHERE (id > 4)""",
+        CREATE PUBLICATION low FOR TABLE t (id) WHERE (id < 2);
+        CREATE PUBLICATION "High's" FOR TABLE t (id) WHERE (id > 4)""",
     )
     shard.sql("CREATE TABLE t (id bigint PRIMARY KEY)")
     subscribe(shard, publisher, "", publications='low, "High\'s"')
@@ -249,7 +256,8 @@ def test_rights_refusals_and_dumps(lone_node, publisher, postgres):
     sql(
         clerk,
         """CREATE TABLE t (who text);
-        CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.who = current_user; RETURN NEW; END $$;
+        CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql
+          AS $$ BEGIN NEW.who = current_user; RETURN NEW; END $$;
         CREATE TRIGGER sign BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION public.sign();
         ALTER TABLE t ENABLE ALWAYS TRIGGER sign""",
     )
@@ -284,6 +292,6 @@ def test_rights_refusals_and_dumps(lone_node, publisher, postgres):
     assert "{feed}" in subprocess.check_output([*psql, "-c", r"\dRs+", ours], text=True)
     dump = subprocess.check_output([postgres_program("pg_dump"), "--no-owner", "--no-privileges", ours])
     subprocess.run([*psql, postgres], input=dump, check=True)
-    shown = """SELECT subname, subconninfo, subslotname, subpublications, substream, obj_description(oid, 'pg_subscription')
-        FROM pg_subscription"""
+    shown = """SELECT subname, subconninfo, subslotname, subpublications, substream,
+        obj_description(oid, 'pg_subscription') FROM pg_subscription"""
     assert sql(postgres, shown) == shard.sql(shown)

@@ -108,7 +108,7 @@ SystemView pg_subscription_rel() {
 
 SystemView pg_stat_subscription() {
   using R = const SubscriptionActivity&;
-  const auto time = [](std::int64_t SubscriptionActivity::* field) {
+  const auto moment = [](std::int64_t SubscriptionActivity::* field) {
     return [field](R r) { return only_if(r.*field != 0, r.*field); };
   };
   return ViewBuilder<SubscriptionActivity>(12091, "pg_stat_subscription", all_activities)
@@ -119,10 +119,10 @@ SystemView pg_stat_subscription() {
       .column("leader_pid", kInt4, Value())
       .column("relid", kOid, Value())
       .column("received_lsn", kLsn, [](R r) { return position_if_any(r.received); })
-      .column("last_msg_send_time", kTimestampTz, time(&SubscriptionActivity::sent_at))
-      .column("last_msg_receipt_time", kTimestampTz, time(&SubscriptionActivity::received_at))
+      .column("last_msg_send_time", kTimestampTz, moment(&SubscriptionActivity::sent_at))
+      .column("last_msg_receipt_time", kTimestampTz, moment(&SubscriptionActivity::received_at))
       .column("latest_end_lsn", kLsn, [](R r) { return position_if_any(r.saved); })
-      .column("latest_end_time", kTimestampTz, time(&SubscriptionActivity::saved_at))
+      .column("latest_end_time", kTimestampTz, moment(&SubscriptionActivity::saved_at))
       .column("last_error", kText,
               [](R r, const Reader& reader) -> ViewValue {
                 if (!r.error || !reads_secrets(reader)) return {};
