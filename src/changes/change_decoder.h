@@ -19,6 +19,7 @@ namespace tideline::changes {
 struct DecoderOptions {
   std::vector<std::string> publications;  // By the names that they had when each row was written.
   bool binary = false;
+  bool messages = false;
   // Where the log will be fed from: restart_for(confirmed) of an earlier decoder, or for a new slot
   // txn::Database::start_of_open_notes(), asked before `confirmed` was chosen.
   Lsn restart;

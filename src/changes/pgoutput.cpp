@@ -1,20 +1,14 @@
 #include "changes/pgoutput.h"
 
 #include "changes/message.h"
+#include "sql/system/transaction_functions.h"
 #include "sql/types/datetime.h"
-#include "txn/lanes.h"
 
 namespace tideline::changes {
 namespace {
 
 constexpr std::size_t kMostRelations = 4096;
 constexpr std::size_t kMostKeptBytes = kMiB;
-
-// PostgreSQL's have 32 bits, and the first three are reserved.
-std::uint32_t xid_of(const CommitPayload& payload) {
-  constexpr std::uint64_t kFirst = 3;
-  return txn::number_of(txn::TransactionId{payload.transaction}) % (UINT32_MAX - kFirst) + kFirst;
-}
 
 }  // namespace
 
@@ -62,6 +56,25 @@ bool Pgoutput::write_truncation(ByteView note) {
   return !tables.empty();
 }
 
+bool Pgoutput::write_message(ByteView note) {
+  if (!options_.messages) return false;
+  Decoder in(note);
+  const auto transactional = static_cast<char>(in.get<std::uint8_t>() == sql::kMessageNote);
+  const auto position = in.get<Lsn>();
+  const ByteView prefix = in.get_sized();
+  message_.clear();
+  put_fields(message_, 'M', transactional, position.offset(), prefix,
+             static_cast<std::uint32_t>(in.rest().size()));
+  message_ += in.rest();
+  return true;
+}
+
+bool Pgoutput::write(const NoteStream::Note& note) {
+  const auto kind = Decoder(note.bytes).get<sql::Actions>();
+  if (kind == sql::kMessageNote || kind == sql::kLoneMessageNote) return write_message(note.bytes);
+  return kind == sql::action::kTruncate ? write_truncation(note.bytes) : write_row(note);
+}
+
 void Pgoutput::send(NoteStream& notes, const Record& commit, const CommitPayload& payload,
                     const MessageSink& sink) {
   const std::uint64_t start = commit.start.bytes_since(Lsn());
@@ -71,11 +84,15 @@ void Pgoutput::send(NoteStream& notes, const Record& commit, const CommitPayload
     put_fields(bracket_, fields...);
     sink(position, bracket_);
   };
+  const auto xid = static_cast<std::uint32_t>(sql::xid8_of(txn::TransactionId{payload.transaction}));
   bool has_begun = false;
   while (const std::optional<NoteStream::Note> note = notes.next()) {
-    const bool truncates = Decoder(note->bytes).get<sql::Actions>() == sql::action::kTruncate;
-    if (!(truncates ? write_truncation(note->bytes) : write_row(*note))) continue;
-    if (!std::exchange(has_begun, true)) send_bracket(note->position, 'B', start, time, xid_of(payload));
+    if (!write(*note)) continue;
+    if (note->bytes[0] == sql::kLoneMessageNote) {
+      sink(commit.end, message_);
+      continue;
+    }
+    if (!std::exchange(has_begun, true)) send_bracket(note->position, 'B', start, time, xid);
     for (const Bytes& introduction : introductions_) sink(note->position, introduction);
     introductions_.clear();
     sink(note->position, message_);

@@ -23,6 +23,8 @@ class Pgoutput {
   // These fill `message_`, and add to `introductions_` what must go before it. False if there is no message.
   bool write_row(const NoteStream::Note& note);
   bool write_truncation(ByteView note);
+  bool write_message(ByteView note);
+  bool write(const NoteStream::Note& note);
   void introduce(const PublishedRelation& relation, std::uint64_t description);
 
   txn::Database& database_;

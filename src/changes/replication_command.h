@@ -35,6 +35,7 @@ struct StartReplication {
   Lsn from;
   std::vector<std::string> publications;
   bool binary = false;
+  bool messages = false;
 };
 
 using ReplicationCommand = std::variant<IdentifySystem, CreateSlot, AlterSlot, DropSlot, StartReplication>;

@@ -7,6 +7,8 @@ using sql::SqlError;
 
 constexpr sql::SqlState kObjectInUse = "55006";
 constexpr Duration kRenewalGap = 1s;
+// A crash repeats the commits that were confirmed in about this time.
+constexpr Duration kConfirmationGap = 25ms;
 constexpr std::uint64_t kIdleProgressBytes = 256 * kKiB;
 
 }  // namespace
@@ -38,7 +40,11 @@ SlotLease::SlotLease(AskKeeper ask, GiveBack give_back, const Slot& granted, Ins
       stored_(granted),
       renewed_at_(asked_at),
       renewer_(start_task("slot-lease", [this](const std::stop_token& stop) {
-        while (sleep_for(kRenewalGap, stop)) renew(stop);
+        for (Instant last = now(); sleep_for(kConfirmationGap, stop);) {
+          if (now() < last + kRenewalGap && !has_unstored_commit()) continue;
+          renew(stop);
+          last = now();
+        }
       })) {}
 
 SlotLease::~SlotLease() {
@@ -56,6 +62,11 @@ bool SlotLease::is_fresh() const {
   require_usable(stored_);
   if (refusal_) throw refusal_of(*refusal_);
   return now() < renewed_at_ + kLeaseTime;
+}
+
+bool SlotLease::has_unstored_commit() const {
+  const MutexLock lock(mutex_);
+  return urgent_ > stored_.confirmed;
 }
 
 Instant SlotLease::renewed_at() const {

@@ -39,6 +39,7 @@ class SlotLease {
   void set_temporary(bool temporary);
 
  private:
+  [[nodiscard]] bool has_unstored_commit() const;
   void renew(const std::stop_token& stop);
 
   const AskKeeper ask_;

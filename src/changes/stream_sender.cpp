@@ -33,6 +33,7 @@ class StreamSender {
         decoder_(session.services, session,
                  {.publications = command.publications,
                   .binary = command.binary,
+                  .messages = command.messages,
                   .restart = lease.slot().restart,
                   .confirmed = sent_}) {}
 
@@ -69,7 +70,9 @@ class StreamSender {
     message_.clear();
     put_fields(message_, 'w', position.offset(), position.offset(), clock_);
     must(client_.copy_out_data(message_.append(change)));
-    if (change.starts_with('C')) sent_ = last_commit_ = position;
+    // A message that is not transactional stands for its own commit.
+    if (change.starts_with('C') || (change.starts_with('M') && change[1] == 0))
+      sent_ = last_commit_ = position;
     if ((bytes_since_look_ += message_.size()) >= kBytesBetweenLooks) attend();
   }
 

@@ -87,6 +87,15 @@ void NoteWriter::end(bool committed) {
   has_logged_ = owes_cut_ = false;
 }
 
+Result<TransactionId> Transaction::claim_id() {
+  if (!has_written()) {
+    TRY(state_->prepare_write({}, false));
+    TRY(state_->append(SpaceRecord::of(RecordType::kFreeNothing, {}, 0)));
+  }
+  depend_on(state_->database.cache.log().end());  // That covers the record of its range of numbers.
+  return state_->lane.id();
+}
+
 Result<> Transaction::note(ByteView head, ByteView rest) {
   CHECK(has_written());
   // Its row was admitted, but may have been much shorter.

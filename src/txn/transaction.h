@@ -291,6 +291,8 @@ class Transaction {
   // Lists of commits leave this one out, if it wrote only to such trees.
   void mark_as_unlisted();
 
+  // Counts as a write, so that no other transaction ever has the id, and a commit is logged.
+  [[nodiscard]] Result<TransactionId> claim_id();
   // Leaves these two parts as one note (notes.h), which shares the fate of the write that it must follow.
   [[nodiscard]] Result<> note(ByteView head, ByteView rest = {});
   // Until the next call or the transaction's end, a value that is_large() and is written to this tree joins

@@ -75,9 +75,9 @@ def slot_of(publications, binary):
     return f"{publications.replace(',', '_')}_{binary}"
 
 
-def decoded(conninfo, publications, binary):
+def decoded(conninfo, publications, binary, more=""):
     connection = pq.PGconn.connect(f"{conninfo} replication=database options=-cTimeZone=Asia/Tokyo".encode())
-    options = f"proto_version '1', publication_names '{publications}', \"binary\" '{binary}'"
+    options = f"proto_version '1', publication_names '{publications}', \"binary\" '{binary}'{more}"
     slot = slot_of(publications, binary)
     started = connection.exec_(f"START_REPLICATION SLOT {slot} LOGICAL 0/0 ({options})".encode())
     assert started.status == pq.ExecStatus.COPY_BOTH, started.error_message
@@ -140,3 +140,37 @@ def test_messages_are_those_of_postgres(lone_node, publisher):
         ours, theirs = (list(comparable(decoded(each, *stream), stream[1] == "on")) for each in servers)
         assert len(theirs) > 15
         assert ours == theirs
+
+
+EMITTED = r"""
+SELECT emit(true, 'alone', 'é'); SELECT emit(false, '', '\x00ff'::bytea, flush => true)
+BEGIN; SELECT emit(true, 'undone', ''), emit(false, 'kept', repeat('large', 9000)); ROLLBACK
+BEGIN; SELECT emit(true, 'a', ''); SAVEPOINT s; SELECT emit(true, 'b', ''); ROLLBACK TO s; COMMIT
+BEGIN; SAVEPOINT s; SELECT emit(true, 'c', ''); ROLLBACK TO s; SELECT emit(true, 'd', NULL::text); COMMIT
+"""
+
+
+def test_emitted_messages_and_transaction_ids(lone_node, publisher):
+    seen = []
+    for conninfo in (lone_node.conninfo(), publisher):
+        with psycopg.connect(conninfo, autocommit=True) as connection:
+            connection.execute("CREATE TABLE last (word text); CREATE PUBLICATION p FOR TABLE last")
+            for slot in ("p_off", "p_on"):
+                connection.execute("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [slot])
+            for line in EMITTED.strip().splitlines():
+                connection.execute(line.replace("emit", "pg_logical_emit_message"))
+            assert connection.execute("SELECT pg_current_xact_id_if_assigned()").fetchone() == (None,)
+            as_debezium = (
+                "SELECT CASE pg_is_in_recovery() WHEN 't' THEN '0'::xid8 ELSE pg_current_xact_id() END"
+            )
+            [(earlier,)] = connection.execute(as_debezium)
+            with connection.transaction():
+                [(own,)] = connection.execute("SELECT * FROM pg_current_xact_id()")
+                connection.execute("INSERT INTO last VALUES ('the end')")
+                again = f"SELECT txid_current_if_assigned(), pg_current_xact_id() > '{earlier}'"
+                assert connection.execute(again).fetchone() == (int(own), True)
+        *emitted, begin, _, _ = decoded(conninfo, "p", "off", ", messages 'true'")
+        assert int.from_bytes(begin[-4:]) == int(own)
+        assert len(decoded(conninfo, "p", "on")) == 3
+        seen.append([each[:2] + each[10:] if each[:1] == b"M" else each[:1] for each in emitted])
+    assert seen[0] == seen[1] != []

@@ -298,6 +298,7 @@ void add_comparisons(FunctionTable& table) {
                                                      {kNumeric},
                                                      {kUuid},
                                                      {kLsn},
+                                                     {kXid8},
                                                      {kTimestampTz, kTimestamp, kDate},
                                                      {kFloat8, kFloat4},
                                                      {kBpchar},

@@ -7,6 +7,7 @@
 #include "sql/system/definitions.h"
 #include "sql/system/partition_views.h"
 #include "sql/system/publication_views.h"
+#include "sql/system/transaction_functions.h"
 #include "sql/system/trigger_views.h"
 #include "sql/types/array.h"
 #include "sql/types/text.h"
@@ -252,6 +253,7 @@ void add_catalog_functions(FunctionTable& table) {
                    {{.name = "option_name", .result = kText, .open = option_parts},
                     {.name = "option_value", .result = kText, .open = option_parts}});
   add_publication_functions(table);
+  add_transaction_functions(table);
   add_trigger_functions(table);
   add_partition_functions(table);
 

@@ -124,6 +124,8 @@ Value parse_unmodified(Type type, std::string_view text, const FormatContext& co
       return Value::bytes(clip_to_bytes(text, kMaxNameBytes));
     case kUuid:
       return parse_uuid(text, arena);
+    case kXid8:
+      return transaction_id(parse_integer(kInt8, text));
     case kLsn:
       if (const Result<Lsn> position = Lsn::parse(text)) return position_value(*position);
       throw invalid_input("pg_lsn", text);
@@ -188,6 +190,8 @@ Value read_binary(TypeId type, BinaryReader& in, const FormatContext& context, A
       return Value::bytes(in.take_rest());
     case kUuid:
       return Value::bytes(in.take(kUuidBytes));
+    case kXid8:
+      return transaction_id(in.get<std::int64_t>());
     case kLsn:
       return position_value(Lsn(in.get<std::uint64_t>()));
     case kBit:
@@ -244,6 +248,11 @@ Value assigned(Type type, Value value, Arena& arena) {
   return type.modifier < 0 ? value : apply_modifier(type, value, false, arena);
 }
 
+Value transaction_id(std::int64_t number) {
+  if (number < 0) throw SqlError(sqlstate::kNumericOutOfRange, "value is out of range for type xid8");
+  return Value::integer(number);
+}
+
 }  // namespace
 
 std::int64_t FormatContext::read_label(TypeId /*type*/, std::string_view label) const {
@@ -295,6 +304,7 @@ void write_text(TypeId type, Value value, const FormatContext& context, Bytes& o
     case kInt2:
     case kInt4:
     case kInt8:
+    case kXid8:
       return write_integer(value.as_integer(), out);
     case kFloat4:
     case kFloat8:

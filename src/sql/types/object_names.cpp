@@ -17,7 +17,7 @@ constexpr std::string_view kOtherPostgresTypes =
     " pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper "
     "regoperator"
     " timetz tsmultirange tsquery tsrange tstzmultirange tstzrange tsvector"
-    " txid_snapshot xid xid8 xml ";
+    " txid_snapshot xid xml ";
 
 Oid parse_oid(std::string_view text) {
   const std::int64_t value = parse_integer(TypeId::kInt8, text);

@@ -64,6 +64,7 @@ constexpr auto kScalars = std::to_array<Scalar>({
     {kLsn, "pg_lsn", "pg_lsn", 8, 'U', false, R::kInteger, 3221},
     {kJsonb, "jsonb", "jsonb", -1, 'U', false, R::kJsonb, 3807},
     {kJsonpath, "jsonpath", "jsonpath", -1, 'U', false, R::kBytes, 4073},
+    {kXid8, "xid8", "xid8", 8, 'U', false, R::kInteger, 271},
     {kRegnamespace, "regnamespace", "regnamespace", 4, 'N', false, R::kInteger, 4090},
     {kRegrole, "regrole", "regrole", 4, 'N', false, R::kInteger, 4097},
 });

@@ -52,6 +52,7 @@ enum class TypeId : Oid {
   kLsn = 3220,
   kJsonb = 3802,
   kJsonpath = 4072,
+  kXid8 = 5069,
   kRegnamespace = 4089,
   kRegrole = 4096,
 };
