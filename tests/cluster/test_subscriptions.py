@@ -150,6 +150,36 @@ def test_each_change_is_applied_once_through_failovers(steady_shard, publisher):
     eventually("no slot is left", lambda: sql(publisher, SLOTS) == [])
 
 
+def test_a_table_with_only_some_parts_is_never_taken_for_whole(lone_node, publisher):
+    shard, schema = lone_node, "CREATE TABLE notes (body text)"
+    shard.run("cluster", "stop", "n1")
+    shard.run("cluster", "start", "n1", env={"TIDELINE_FAULTS": "subscription.parts_committed=fail@1"})
+    shard.primary()
+    sql(publisher, f"{schema}; INSERT INTO notes SELECT repeat('x', 1000) FROM generate_series(1, 20000)")
+    shard.sql(schema)
+    subscribe(shard, publisher, "")
+    await_error(shard, "only a part")
+    shard.sql("TRUNCATE notes")
+    catch_up(shard.conninfo(), publisher)
+    assert_equal(shard.conninfo(), publisher)
+
+
+def test_it_follows_another_shard_but_no_other_system(lone_node, new_shard, publisher):
+    source = new_shard("source").up(standbys=0).conninfo()
+    sql(
+        source,
+        f"{Payments.TABLE}; INSERT INTO payments VALUES (1, 1); CREATE PUBLICATION feed FOR ALL TABLES",
+    )
+    lone_node.sql(Payments.TABLE)
+    subscribe(lone_node, source, "")
+    catch_up(lone_node.conninfo(), source)
+    sql(source, "UPDATE payments SET id = 2")
+    catch_up(lone_node.conninfo(), source)
+    assert lone_node.sql(PAID) == [(2, 1)]
+    lone_node.sql(f"ALTER SUBSCRIPTION s CONNECTION '{publisher}'")
+    await_error(lone_node, "but the subscription has followed")
+
+
 def test_only_what_is_saved_is_confirmed(new_shard, publisher):
     shard = new_shard().up(standbys=1, settings=[STEADY])
     subscribe(shard, publisher)

@@ -2,9 +2,12 @@
 
 #include <libpq-fe.h>
 
+#include <algorithm>
+
 #include "runtime/foreign_socket.h"
 #include "runtime/promise.h"
 #include "sql/exec/runtime.h"
+#include "sql/types/text.h"
 
 namespace tideline::changes {
 namespace {
@@ -19,6 +22,11 @@ std::string one_line(const char* text) {
     if (letter != '\t') line += letter == '\n' ? ' ' : letter;
   }
   if (line.ends_with(' ')) line.pop_back();
+  try {
+    sql::check_utf8(line);
+  } catch (const SqlError&) {  // A refused login comes in the server's encoding.
+    std::ranges::replace_if(line, [](unsigned char letter) { return letter > '~'; }, '?');
+  }
   return line;
 }
 

@@ -61,6 +61,11 @@ Value parse_bytea(std::string_view text, Arena& arena) {
   return Value::bytes({bytes, size});
 }
 
+Value transaction_id(std::int64_t number) {
+  if (number < 0) throw SqlError(sqlstate::kNumericOutOfRange, "value is out of range for type xid8");
+  return Value::integer(number);
+}
+
 Value parse_uuid(std::string_view text, Arena& arena) {
   std::string_view rest = text;
   if (rest.starts_with('{') && rest.ends_with('}')) rest = rest.substr(1, rest.size() - 2);
@@ -246,11 +251,6 @@ Value fit_string(Type type, std::string_view text, bool explicit_cast, Arena& ar
 Value assigned(Type type, Value value, Arena& arena) {
   if (value.has_bytes()) check_value_size(value.as_bytes().size());
   return type.modifier < 0 ? value : apply_modifier(type, value, false, arena);
-}
-
-Value transaction_id(std::int64_t number) {
-  if (number < 0) throw SqlError(sqlstate::kNumericOutOfRange, "value is out of range for type xid8");
-  return Value::integer(number);
 }
 
 }  // namespace
