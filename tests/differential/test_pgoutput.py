@@ -143,7 +143,7 @@ def test_messages_are_those_of_postgres(lone_node, publisher):
 
 
 EMITTED = r"""
-SELECT emit(true, 'alone', 'é'); SELECT emit(false, '', '\x00ff'::bytea, flush => true)
+SELECT emit(true, 'alone', 'é'); SELECT emit(false, '', '\x00ff'::bytea, true)
 BEGIN; SELECT emit(true, 'undone', ''), emit(false, 'kept', repeat('large', 9000)); ROLLBACK
 BEGIN; SELECT emit(true, 'a', ''); SAVEPOINT s; SELECT emit(true, 'b', ''); ROLLBACK TO s; COMMIT
 BEGIN; SAVEPOINT s; SELECT emit(true, 'c', ''); ROLLBACK TO s; SELECT emit(true, 'd', NULL::text); COMMIT

@@ -21,6 +21,7 @@ struct TableToCopy {
   const sql::Table* table = nullptr;
   sql::Oid entry = 0;
   sql::Subscriber::TableName name;
+  bool calls_functions = false;
   RemoteTable remote;
   std::uint64_t pages = 0;  // On the publisher. Zero unless it is copied in parts.
 };
@@ -141,6 +142,7 @@ std::vector<TableToCopy> tables_to_copy(const sql::Subscription& subscription, L
       continue;
     tables.push_back(
         {table, subscribed.entry, {std::string(sql::schema_name(catalog, table->schema)), table->name}});
+    tables.back().calls_functions = table->calls_routines || has_replica_triggers(catalog, *table);
     if (copied != progress.end()) require_emptied(session, tables.back());
   }
   return tables;
@@ -169,8 +171,7 @@ void describe(PublisherLink& link, const sql::Subscription& subscription, std::v
     }
     // Older releases would read the whole table for each part. Triggers of two parts might wait for each
     // other.
-    if (link.major_version() < 14 || table.table->calls_routines || has_replica_triggers(*table.table))
-      continue;
+    if (link.major_version() < 14 || table.calls_functions) continue;
     for (const auto& row :
          link.query(fmt::format("SELECT pg_relation_size({0}) / current_setting('block_size')::int"
                                 " WHERE pg_table_size({0}) >= {1}",

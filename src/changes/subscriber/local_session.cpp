@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
+
 namespace tideline::changes {
 
 using sql::must;
@@ -14,8 +16,11 @@ void throw_diagnostic(const sql::Diagnostic& diagnostic) {
   throw std::move(error).with_detail(diagnostic.detail).with_hint(diagnostic.hint);
 }
 
-bool has_replica_triggers(const sql::Table& table) {
-  return std::ranges::any_of(table.triggers, [](const sql::Trigger& each) { return each.is_enabled(true); });
+bool has_replica_triggers(const sql::Catalog& catalog, const sql::Table& table) {
+  return std::ranges::any_of(sql::tree_of(catalog, table), [](const sql::Table* part) {
+    return std::ranges::any_of(part->triggers,
+                               [](const sql::Trigger& each) { return each.is_enabled(true); });
+  });
 }
 
 LocalSession::LocalSession(const Assignment& assignment, const std::stop_token& stop)
@@ -34,6 +39,7 @@ LocalSession::LocalSession(const Assignment& assignment, const std::stop_token& 
   session_ = *std::move(connected);
   connection_ = &dynamic_cast<sql::Connection&>(*session_);
   runtime().settings.act_as_replica();
+  initial_binding_ = runtime().settings.effects().binding;
   killer_.emplace(stop, [this] { connection().kill(); });
 }
 
@@ -53,7 +59,7 @@ Lsn LocalSession::commit(sql::Oid entry, const sql::PublisherPosition& reached) 
   hold_definition();
   sql::write_progress(runtime().transaction, subscription_, entry, reached);
   run("COMMIT");
-  if (std::exchange(ran_triggers_, false)) run("RESET ALL");
+  if (runtime().settings.effects().binding != initial_binding_) run("RESET ALL");  // A deferred trigger's.
   return runtime().transaction.dependency();
 }
 
@@ -79,7 +85,6 @@ void LocalSession::as_owner_of(const sql::Table& table, const std::function<void
   const sql::Override rights(session.role_oid, role);
   const sql::Override user(session.user_oid, role);
   const std::size_t settings = session.settings.mark();
-  ran_triggers_ = ran_triggers_ || table.calls_routines || has_replica_triggers(table);
   write();
   session.settings.roll_back_to(settings);  // One owner's search_path must not reach another's code.
 }

@@ -14,7 +14,8 @@ void require_success(const sql::Outcome<T>& outcome) {
   if (!outcome) throw_diagnostic(outcome.error());
 }
 
-[[nodiscard]] bool has_replica_triggers(const sql::Table& table);
+// It, or one of its partitions.
+[[nodiscard]] bool has_replica_triggers(const sql::Catalog& catalog, const sql::Table& table);
 
 // For one task at a time. Throws SqlError, and is of no use after that.
 class LocalSession final : private sql::Client {
@@ -66,7 +67,7 @@ class LocalSession final : private sql::Client {
   const sql::Subscription& subscription_;
   CopySource source_;
   bool met_row_ = false;
-  bool ran_triggers_ = false;  // In this transaction.
+  std::string initial_binding_;
   std::unique_ptr<sql::Session> session_;
   sql::Connection* connection_ = nullptr;  // The same.
   std::optional<OnStop<std::function<void()>>> killer_;

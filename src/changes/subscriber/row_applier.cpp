@@ -184,7 +184,8 @@ void RowApplier::apply(const RowChange& change, Lsn commit) {
     const std::string& statement = prepare(target, [&] { return statement_for(target, change); });
     if (session_.execute(statement, parameters_) || change.action == RowChange::kInsert) return;
     // A trigger may have called the change off.
-    if (!has_replica_triggers(*target.table) || !has_row(target, change)) throw missing_row(target, change);
+    if (!has_replica_triggers(*target.catalog, *target.table) || !has_row(target, change))
+      throw missing_row(target, change);
   });
 }
 
@@ -221,7 +222,7 @@ void RowApplier::apply(const incoming::Truncation& truncation, Lsn commit) {
     if (commit < target.wanted_from) continue;
     names.push_back(name_of(target.remote));
     catalogs.push_back(target.catalog);
-    if (!has_replica_triggers(*target.table)) continue;
+    if (!has_replica_triggers(*target.catalog, *target.table)) continue;
     with_triggers = target.table;
     owners.insert(target.table->owner);
   }

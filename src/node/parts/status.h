@@ -22,8 +22,8 @@
 #include "shard/record.h"
 #include "shard/rehearsal.h"
 #include "sql/replication_slots.h"
-#include "txn/moment.h"
 #include "sql/subscriber.h"
+#include "txn/moment.h"
 
 namespace tideline {
 
@@ -79,10 +79,10 @@ struct NodeStatus {
   std::string archiver;         // On the primary: which node archives.
   std::string archive_error;    // On the primary: why archiving fails now.
   std::string safeguard_error;  // See repo::Presence::failure().
-  std::vector<StandbyProgress> standbys;           // On the primary.
-  std::optional<FlowLimit> flow_limit;             // Likewise.
-  std::vector<sql::ReplicationSlot> slots;         // Likewise.
-  std::optional<txn::HistoryStart> readable_from;  // Likewise.
+  std::vector<StandbyProgress> standbys;                 // On the primary.
+  std::optional<FlowLimit> flow_limit;                   // Likewise.
+  std::vector<sql::ReplicationSlot> slots;               // Likewise.
+  std::optional<txn::HistoryStart> readable_from;        // Likewise.
   std::vector<sql::SubscriptionActivity> subscriptions;  // Likewise.
 
   std::vector<Retention::Need> log_needs;  // Who holds the log, the oldest need first.

@@ -48,7 +48,8 @@ SqlError overtaken() {
 
 void mark_columns_to_write(const Execution& execution, const Table& table, Trigger::Flags operation,
                            std::vector<bool>& columns) {
-  if (table.is_partitioned() || has_row_triggers(execution, table, operation)) columns.assign(columns.size(), true);
+  if (table.is_partitioned() || has_row_triggers(execution, table, operation))
+    columns.assign(columns.size(), true);
   for (const Index& index : table.secondary_indexes()) mark_indexed_columns(index, columns);
   for (const std::uint16_t column : RowNotes::old_columns(execution, table)) columns[column] = true;
   for (const auto& listener : listeners_of(execution, table)) listener->mark_old_columns(columns);
@@ -466,7 +467,8 @@ bool TableWriter::can_defer_inserts() const {
 }
 
 bool TableWriter::can_defer_updates() const {
-  return !key_may_change_ && !may_leave_partition_ && !has_row_triggers(execution_, table_, Trigger::kUpdate) &&
+  return !key_may_change_ && !may_leave_partition_ &&
+         !has_row_triggers(execution_, table_, Trigger::kUpdate) &&
          RowNotes::old_columns(execution_, table_).empty() &&
          std::ranges::none_of(updated_indexes_, &Index::unique) &&
          std::ranges::all_of(updated_indexes_, &Index::is_valid) &&

@@ -6,9 +6,10 @@ namespace {
 
 constexpr std::size_t kMostIdleLeaves = 8;
 
-bool runs_statements(const Table& leaf, Trigger::Flags operations) {
+bool runs_statements(const Execution& execution, const Table& leaf, Trigger::Flags operations) {
   return leaf.calls_routines || std::ranges::any_of(leaf.triggers, [&](const Trigger& trigger) {
-           return trigger.is_enabled() && trigger.has(Trigger::kBefore) && trigger.has(operations);
+           return trigger.is_enabled(execution.runtime().is_replica()) && trigger.has(Trigger::kBefore) &&
+                  trigger.has(operations);
          });
 }
 
@@ -33,7 +34,7 @@ TargetWriters::TargetWriters(Execution& execution, const Table& table, Trigger::
     operations_ |= Trigger::kInsert | Trigger::kDelete;
   }
   for (const Table* leaf : std::views::join(map_->leaves_by_shape)) {
-    if (runs_statements(*leaf, operations_)) execution.runs_statements = true;
+    if (runs_statements(execution, *leaf, operations_)) execution.runs_statements = true;
   }
 }
 

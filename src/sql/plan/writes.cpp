@@ -73,7 +73,8 @@ class WritePlanner {
       if (std::ranges::count(assignments, index, &ColumnAssignment::column) > 0) {
         throw SqlError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
       }
-      const bool is_drawn = column.identity == Identity::kAlways && !scope.planning.execution.runtime().is_replica();
+      const bool is_drawn =
+          column.identity == Identity::kAlways && !scope.planning.execution.runtime().is_replica();
       if ((is_drawn || column.generated) && !to_default) {
         throw SqlError(sqlstate::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
                        column.name);

@@ -58,9 +58,8 @@ void add_transaction_functions(FunctionTable& table) {
   table.add("pg_current_xact_id_if_assigned", {}, kXid8, own_id_if_assigned).with_effect();
   table.add("txid_current_if_assigned", {}, kInt8, own_id_if_assigned).with_effect();
   for (const TypeId content : {kText, kBytea}) {
-    table.add("pg_logical_emit_message", {kBool, kText, content, kBool}, kLsn, emit_message)
-        .with_effect()
-        .named({{"transactional"}, {"prefix"}, {"message"}, {"flush", "false"}});
+    table.add("pg_logical_emit_message", {kBool, kText, content, kBool}, kLsn, emit_message).with_effect();
+    table.add("pg_logical_emit_message", {kBool, kText, content}, kLsn, emit_message).with_effect();
   }
 }
 
