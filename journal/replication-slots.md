@@ -42,7 +42,8 @@ shard record's version. A wrong guess: the test first restarted an upgraded fold
 
 ## Left open
 
-The protocol does not acknowledge a confirmation, so a consumer that names no position may see the last second again after a crash.
+The protocol does not acknowledge a confirmation, so a consumer that names no position may see commits again after a crash, whatever the server does.
+They were first stored once a second. Those that pass a commit are now stored every 25 ms, which costs a busy slot 40 small commits a second.
 
 ## A run with the ledger's load
 

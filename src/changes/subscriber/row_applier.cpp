@@ -108,7 +108,7 @@ void RowApplier::lay_out(const Target& target, const RowChange& change) {
   if (change.action == RowChange::kInsert) return;
   for (const std::size_t at : target.key) {
     const Field& field = change.identity()[at];
-    form_ += field.kind;
+    form_ += static_cast<char>(field.kind);
     if (field.kind != Field::kNull) add(field);
   }
 }
