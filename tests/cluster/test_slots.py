@@ -476,7 +476,9 @@ def test_new_kinds_of_object_wait_for_the_upgrade_and_end_the_way_back(new_shard
         shard.await_state(name, "standby")
     shard.run("switchover", "--to", "n2")
     slot = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')"
-    for statement in (slot, "CREATE PUBLICATION feed", "CREATE ROLE feeder REPLICATION"):
+    columns = ("int[]", "time", "inet", "bit", "jsonb UNIQUE", "int GENERATED ALWAYS AS (1) STORED")
+    tables = [f"CREATE TABLE newer (c {column})" for column in columns]
+    for statement in (slot, "CREATE PUBLICATION feed", "CREATE ROLE feeder REPLICATION", *tables):
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=r"n1 runs 0\.4\.0"):
             shard.sql(statement)
     shard.run("cluster", "stop", "n1")

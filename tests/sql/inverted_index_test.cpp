@@ -110,5 +110,13 @@ TEST_F(InvertedIndexTest, IsChosenOnlyForWhatFewRowsHave) {
     EXPECT_TRUE(sql(fmt::format("EXPLAIN SELECT id FROM d WHERE {}", common)).contains("Seq Scan")) << common;
 }
 
+TEST_F(EngineTest, NoJsonPathPassesTheStack) {
+  expect({{"SELECT '1'::jsonb @? ('$' || repeat('[0]', 190))::jsonpath", "t"},
+          {"SELECT ('$' || repeat(repeat('[0]', 100) || '?(exists(@', 40) || repeat('))', 40))::jsonpath",
+           "54001"},
+          {"SELECT repeat('(', 60000)::jsonpath", "54001"},
+          {"SELECT repeat(' ', 70000)::jsonpath", "54000"}});
+}
+
 }  // namespace
 }  // namespace tideline::sql_test

@@ -28,9 +28,7 @@ void TableEditor::generate_column(std::uint16_t index, const Node& expression) {
   if (column.default_value.bound->volatility != Volatility::kImmutable)
     throw SqlError(sqlstate::kInvalidObjectDefinition, "generation expression is not immutable");
   if (is_new()) return;
-  sources_[index] = rewrite(column.default_value.bound, [&](const ExprPtr& node) {
-    return node->kind == ExprKind::kColumn ? sources_[node->index] : nullptr;
-  });
+  sources_[index] = column.default_value.bound;  // Of the new row: see rewrite_rows().
   rewrites_ = true;
 }
 

@@ -1,7 +1,6 @@
 // The indexes and unique keys of TableEditor.
 #include <algorithm>
 
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/views.h"
 #include "sql/expr/function.h"
@@ -128,8 +127,7 @@ void TableEditor::add_part(Index& index, KeyPart part) {
   check_key_part(index, part);
   if (holds_composites(part.type) && find_user_type(change_.catalog(), definer_of_row(part.type)) == nullptr)
     throw unsupported("an index on the row of a table or a view");
-  if (part.type == TypeId::kJsonb || is_newly_storable(part.type))
-    require_upgraded_shard(change_.runtime, "an index on this type");
+
   require_room(index);
   if (index.constraint_oid != 0 && std::ranges::count(index.parts, part.column, &KeyPart::column) > 0)
     throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" appears twice in a key",

@@ -166,10 +166,16 @@ void rewrite_rows(Runtime& runtime, const Table& before, const Table& after, std
   Bytes key;
   Bytes value;
   MemoryCharge value_memory(runtime.memory);
+  // It reads earlier columns of the new row, where a volatile default has been drawn already.
+  const auto is_newly_generated = [&](std::size_t column) {
+    return after.columns[column].generated && after.number_of(static_cast<std::uint16_t>(column)) >=
+                                                  before.columns.size() + before.dropped_columns.size();
+  };
   for_each_row(runtime, must(runtime.transaction.latest_snapshot()), before, RowDecoder(before),
                [&](EvalContext& context, ByteView) {
-                 for (std::size_t i = 0; i < row.size(); ++i) row[i] = sources[i]->evaluate(context);
                  EvalContext rewritten{&runtime, context.arena, row.data()};
+                 for (std::size_t i = 0; i < row.size(); ++i)
+                   row[i] = sources[i]->evaluate(is_newly_generated(i) ? rewritten : context);
                  verifier.verify(rewritten);
                  key.clear();
                  encode_row(after, row.data(), value, value_memory);

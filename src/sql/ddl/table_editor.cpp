@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/ddl/publications.h"
+#include "sql/ddl/release_gate.h"
 #include "sql/ddl/triggers.h"
 #include "sql/parser/parser.h"
 
@@ -337,6 +338,12 @@ void TableEditor::store() {
   for (Column& column : table_.columns) {
     if (column.not_null && column.not_null_name.empty())
       column.not_null_name = change_.choose_name(table_, column.name, "not_null", NameOf::kConstraint);
+  }
+  for (const Index& index : table_.indexes) {
+    if (std::ranges::any_of(index.parts, [](const KeyPart& part) {
+          return part.type == TypeId::kJsonb || is_newly_storable(part.type);
+        }))
+      require_upgraded_shard(change_.runtime, "an index on this type");
   }
   limit_expressions(expressions_of(table_), expressions_of(before_));
   add_foreign_keys();

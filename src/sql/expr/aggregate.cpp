@@ -242,9 +242,9 @@ void add_aggregates(FunctionTable& table) {
   table.add("sum", {kInterval}, kInterval).accumulate = folding<IntervalTotal<false>>;
   table.add("avg", {kInterval}, kInterval).accumulate = folding<IntervalTotal<true>>;
 
-  for (const TypeId type :
-       {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8, kText, kBpchar, kBytea, kDate, kTimestamp,
-        kTimestampTz, kInterval, kOid, kTime, kInet, kTid, kAnyEnum, kAnyArray}) {
+  for (const TypeId type : {kInt2,   kInt4,  kInt8, kNumeric,   kFloat4,      kFloat8,   kText,
+                            kBpchar, kBytea, kDate, kTimestamp, kTimestampTz, kInterval, kOid,
+                            kTime,   kInet,  kTid,  kRecord,    kAnyEnum,     kAnyArray}) {
     table.add("min", {type}, type).accumulate = folding<Extreme<CompareOp::kLess>>;
     table.add("max", {type}, type).accumulate = folding<Extreme<CompareOp::kGreater>>;
   }

@@ -5,6 +5,7 @@
 #include "sql/expr/binder.h"
 #include "sql/expr/composites.h"
 #include "sql/expr/function.h"
+#include "sql/expr/quantified.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -313,6 +314,15 @@ ExprPtr ExprBinder::bind_any(ExprKind kind, std::string_view name, const ExprPtr
   if (function.result != kBool) {
     throw SqlError(sqlstate::kWrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
         .at(location);
+  }
+  if (function.body != nullptr && std::ranges::none_of(function.parameters, is_polymorphic)) {
+    const ExprPtr value = try_coerce(left, function.parameters[0], Coercion::kImplicit);
+    const ExprPtr list = try_coerce(array, array_of(function.parameters[1]), Coercion::kImplicit);
+    Type element = function.parameters[1];
+    element.collation = list->type.collation;
+    const auto operand = [](Type type) { return finish({.kind = ExprKind::kOperand, .type = type}); };
+    return make_quantified(
+        kind, {value, list, apply(function, {operand(value->type), operand(element)}, location)}, location);
   }
   if (!function.comparison || function.parameters[0] == kAnyArray) {
     throw unsupported(fmt::format("operator {} with ANY or ALL on type {}", name, name_of(given[0])),

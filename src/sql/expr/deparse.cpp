@@ -4,6 +4,7 @@
 
 #include "sql/expr/composites.h"
 #include "sql/expr/function.h"
+#include "sql/expr/quantified.h"
 #include "sql/types/object_names.h"
 #include "sql/types/text.h"
 
@@ -21,11 +22,15 @@ int arithmetic_level(const Expr& node) {
 
 bool is_logic(const Expr& node) { return node.kind == kAnd || node.kind == kOr || node.kind == kNot; }
 
+bool is_quantified(const Expr& node) {
+  return function_name(node) == kForAny || function_name(node) == kForAll;
+}
+
 // Whether it is written with an operator, and so may need parentheses.
 bool is_open(const Expr& node) {
   return is_logic(node) || node.kind == kCompare || node.kind == kAny || node.kind == kAll ||
          node.kind == kIsNull || node.kind == kIsNotNull || node.kind == kIsDistinct ||
-         function_name(node) == kAllFields || node.kind == kBooleanTest ||
+         function_name(node) == kAllFields || is_quantified(node) || node.kind == kBooleanTest ||
          (node.kind == kCall && node.function->is_operator());
 }
 
@@ -135,6 +140,9 @@ class Deparser {
       if (node.args.size() == 1) return fmt::format("{} {}", name, operand(node, 0));
       return fmt::format("{} {} {}", operand(node, 0), name, operand(node, 1));
     }
+    if (is_quantified(node))
+      return fmt::format("{} {} {} ({})", operand(node, 0), function_name(*node.args[2]), name,
+                         text(*node.args[1]));
     if (name == kRoutineCall) {
       if (names_ == nullptr) return fmt::format("{}.\"{}\"({})", kNumberedTypes, node.index, list(node));
       return fmt::format("{}({})", object_name(TypeId::kRegproc, node.index, *names_), list(node));

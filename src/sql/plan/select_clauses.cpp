@@ -31,7 +31,18 @@ SelectClauses::SelectClauses(Planning planning, const PgQuery__SelectStmt& selec
                        "limit_option", "locking_clause", "with_clause", "op", "all", "larg", "rarg"});
   bind_rows();
   bind_order();
-  for (const Node* item : NODES(select_, group_clause)) group_keys_.push_back(bind_group_key(*item));
+  // Here (a, b) is no row, but the two keys.
+  const auto add_keys = [this](const auto& self, NodeList items) -> void {
+    for (const Node* item : items) {
+      if (NODE_IS(*item, ROW_EXPR) &&
+          item->row_expr->row_format == PG_QUERY__COERCION_FORM__COERCE_IMPLICIT_CAST) {
+        self(self, NODES(*item->row_expr, args));
+      } else {
+        group_keys_.push_back(bind_group_key(*item));
+      }
+    }
+  };
+  add_keys(add_keys, NODES(select_, group_clause));
   bind_distinct();
   bind_limits();
   bind_locks();

@@ -28,7 +28,10 @@ bool is_in_word(char c) { return is_letter(c) || is_digit(c) || c == '_' || (c &
 
 void attach(PathNode& parent, PathNode child, bool as_predicate = false) {
   if ((child.kind >= kOr) != as_predicate) fail();
-  parent.depth = std::max(parent.depth, child.depth + 1);
+  // These follow their other arguments from within the walk of the first.
+  const bool nests = !parent.args.empty() &&
+                     (parent.kind == kFilter || parent.kind == kElements || parent.kind == kComparison);
+  parent.depth = std::max(parent.depth, child.depth + (nests ? parent.args[0].depth : 1));
   check_depth(parent.depth);
   parent.args.push_back(std::move(child));
 }

@@ -95,6 +95,11 @@ SELECT id, count(*) OVER (PARTITION BY (tags, ip)) FROM t ORDER BY (ip, -id)
 SELECT a.id, b.ctid IS NULL FROM t a LEFT JOIN t b ON a.ctid = b.ctid AND b.id < 3 ORDER BY 1
 WITH batch AS (SELECT ctid FROM t ORDER BY id LIMIT 2 FOR UPDATE) UPDATE t SET at = NULL FROM batch WHERE t.ctid = batch.ctid
 DELETE FROM t WHERE ctid IN (SELECT ctid FROM t WHERE at IS NULL) OR ctid = ANY (ARRAY(SELECT ctid FROM t WHERE id = 3))
+SELECT min(s), max(s) FROM t
+SELECT tags, count(*) FROM t GROUP BY (tags, mask) ORDER BY 1, 2
+SELECT 'x' ILIKE ANY (ARRAY['X%']), 'x' !~ ALL ('{a,NULL}'), inet '1.1.1.1' << ANY ('{1/8}'), '[1]'::jsonb @> ALL ('{1,2}'), NULL LIKE ALL ('{}'), 'x' LIKE ANY (NULL), 'É' COLLATE "C" ILIKE ANY ('{é}'), 'É' ILIKE ANY ('{é}'), 'b' ~ ANY ('{a,b}')
+ALTER TABLE t ADD CONSTRAINT plain CHECK ('bad' NOT LIKE ALL (tags)); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'plain'
+UPDATE t SET tags = '{b%}'
 DROP TYPE leg
 DROP TYPE mood
 CREATE TABLE keyed (j jsonb, a int[], PRIMARY KEY (j, a)); CREATE TABLE child (j jsonb, a int[], FOREIGN KEY (j, a) REFERENCES keyed ON UPDATE CASCADE); CREATE INDEX ON child USING gin (j, a)

@@ -55,4 +55,6 @@ UPDATE t SET low = 'free', count = 9 WHERE id = 1 RETURNING *
 CREATE TABLE child (parent int REFERENCES t ON UPDATE CASCADE, id int GENERATED ALWAYS AS (-parent) STORED PRIMARY KEY)
 INSERT INTO child VALUES (1); UPDATE t SET id = 8 WHERE id = 1
 SELECT * FROM child WHERE id = -8
+ALTER TABLE t ADD drawn serial, ADD copied int GENERATED ALWAYS AS (drawn) STORED
+SELECT drawn, copied FROM t ORDER BY 1
 RESET search_path; DROP SCHEMA generated CASCADE

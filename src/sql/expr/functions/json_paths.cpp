@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "sql/expr/functions/format_pattern.h"
 #include "sql/expr/functions/json_parts.h"
 #include "sql/types/array.h"
 #include "sql/types/json_path.h"
@@ -13,7 +14,24 @@ namespace {
 
 using enum TypeId;
 using Truth = std::optional<bool>;  // Nothing for unknown.
-using Sink = std::function<void(Json)>;
+
+// Refers to whatever takes the items, for the length of a call. A std::function would allocate at each step.
+class Sink {
+ public:
+  template <class Take>
+  Sink(const Take& take)  // NOLINT(google-explicit-constructor)
+      : take_(&take),
+        call_([](const void* target, Json item) { (*static_cast<const Take*>(target))(item); }) {}
+  void operator()(Json item) const { call_(take_, item); }
+
+ private:
+  const void* take_;
+  void (*call_)(const void*, Json);
+};
+
+struct ParsedPath : JsonPath {
+  ParsedPath(std::string_view text, Overseer& /*session*/) : JsonPath(parse(text)) {}
+};
 
 // An error that a predicate takes for unknown, and that a silent call keeps to itself.
 struct PathFault {
@@ -28,6 +46,16 @@ constexpr PathFault kBadSubscript{"22033",
                                   "jsonpath array subscript is out of bounds, or not a single numeric value"};
 constexpr PathFault kNotSingle{"22038", "a single value of the right type is expected"};
 
+int compare_scalars(Json left, Json right) {
+  if (json_kind(left) == JsonKind::kNumber) {
+    Arena arena;
+    return numeric_compare(parse_numeric(left, arena), parse_numeric(right, arena));
+  }
+  if (json_kind(left) != JsonKind::kString) return left.compare(right);
+  std::array<std::string, 2> room;
+  return json_string_text(left, room[0]).compare(json_string_text(right, room[1]));
+}
+
 Truth compare_items(std::string_view symbol, Json left, Json right) {
   const JsonKind kind = json_kind(left);
   if (symbol == "starts with") {
@@ -37,7 +65,7 @@ Truth compare_items(std::string_view symbol, Json left, Json right) {
   if (kind != json_kind(right))
     return left == "null" || right == "null" ? Truth(symbol == "!=") : std::nullopt;
   if (!is_json_scalar(left)) return std::nullopt;
-  const int order = jsonb_sort_key(left).compare(jsonb_sort_key(right));
+  const int order = compare_scalars(left, right);
   if (symbol == "!=") return order != 0;
   return order == 0 ? symbol.contains('=') : symbol.contains(order < 0 ? '<' : '>');
 }
@@ -45,10 +73,8 @@ Truth compare_items(std::string_view symbol, Json left, Json right) {
 // Of a call whose arguments are the value and the path, and perhaps the variables and whether to be silent.
 class PathWalker {
  public:
-  explicit PathWalker(const Call& call)
-      : call_(call),
-        path_(JsonPath::parse(call.text(1))),
-        variables_(call.args.size() > 2 ? call.text(2) : "{}") {
+  PathWalker(const Call& call, const JsonPath& path)
+      : call_(call), path_(path), variables_(call.args.size() > 2 ? call.text(2) : "{}") {
     if (json_kind(variables_) != JsonKind::kObject)
       throw invalid_argument(R"("vars" argument is not an object)");
   }
@@ -144,7 +170,8 @@ class PathWalker {
     if (json_kind(item) != JsonKind::kObject)
       return fail_if_strict(node.kind == PathNode::kMember ? kNoMember : kNoObject);
     if (node.kind == PathNode::kAnyMember) return for_each_item(item, sink);
-    const std::optional<Json> member = json_member(kJsonb, item, unquote_json(node.text));
+    std::string room;
+    const std::optional<Json> member = json_member(kJsonb, item, json_string_text(node.text, room));
     member ? sink(*member) : fail_if_strict(kNoMember);
   }
 
@@ -169,7 +196,7 @@ class PathWalker {
   // Only arithmetic unwraps an array.
   Value number(const PathNode& node, Place place, const PathFault& otherwise, Arena& arena) {
     Value found;
-    const Sink take = [&](Json item) {
+    const auto take = [&](Json item) {
       if (!found.is_null() || json_kind(item) != JsonKind::kNumber) throw PathFault(otherwise);
       found = parse_numeric(item, arena);
     };
@@ -208,8 +235,8 @@ class PathWalker {
   Truth test_items(const PathNode& node, Place place) try {
     bool found = false;
     bool in_doubt = false;
-    const Sink with_left = [&](Json left) {
-      const Sink with_right = [&](Json right) {
+    const auto with_left = [&](Json left) {
+      const auto with_right = [&](Json right) {
         const Truth outcome = compare_items(node.text, left, right);
         found = found || outcome == true;
         in_doubt = in_doubt || !outcome;
@@ -229,17 +256,16 @@ class PathWalker {
   }
 
   const Call& call_;
-  JsonPath path_;
+  const JsonPath& path_;
   Json variables_;
 };
 
-Value path_exists(const Call& call) {
+Value path_exists(const Call& /*call*/, PathWalker& walker) {
   bool found = false;
-  return PathWalker(call).run([&](Json) { found = true; }) ? Value::boolean(found) : Value();
+  return walker.run([&](Json) { found = true; }) ? Value::boolean(found) : Value();
 }
 
-Value path_match(const Call& call) {
-  PathWalker walker(call);
+Value path_match(const Call& /*call*/, PathWalker& walker) {
   std::string start;  // Of all the items together.
   walker.run([&](Json item) { start = start.append(item.substr(0, 6)).substr(0, 6); });
   if (start == "true" || start == "false") return Value::boolean(start == "true");
@@ -247,24 +273,32 @@ Value path_match(const Call& call) {
   return {};
 }
 
-Value path_query_first(const Call& call) {
+Value path_query_first(const Call& call, PathWalker& walker) {
   Value first;
-  PathWalker(call).run([&](Json item) {
+  walker.run([&](Json item) {
     if (first.is_null()) first = call.keep(item);
   });
   return first;
 }
 
-Value path_query_array(const Call& call) {
+Value path_query_array(const Call& call, PathWalker& walker) {
   JsonBuilder array(JsonKind::kArray, JsonBuilder::kNormal);
-  PathWalker(call).run([&](Json item) { array.add(item); });
+  walker.run([&](Json item) { array.add(item); });
   return call.keep(array.close());
 }
 
-std::unique_ptr<ValueSet> path_query(const Call& call) {
+std::unique_ptr<ValueSet> path_query(const Call& call, PathWalker& walker) {
   ArrayBuilder items;
-  PathWalker(call).run([&](Json item) { items.add(Value::bytes(item)); });
+  walker.run([&](Json item) { items.add(Value::bytes(item)); });
   return set_of_copied_elements(call, items.finish(call.arena()));
+}
+
+template <auto Body>
+auto walking(const Call& call) {
+  return with_pattern<ParsedPath>(call, [&](const JsonPath& path) {
+    PathWalker walker(call, path);
+    return Body(call, walker);
+  });
 }
 
 }  // namespace
@@ -274,13 +308,13 @@ void add_json_paths(FunctionTable& table) {
     return table.add(name, {kJsonb, kJsonpath, kJsonb, kBool}, result, body)
         .named({{"target"}, {"path"}, {"vars", "{}"}, {"silent", "false"}});
   };
-  add("jsonb_path_exists", kBool, path_exists);
-  add("jsonb_path_match", kBool, path_match);
-  add("jsonb_path_query_first", kJsonb, path_query_first);
-  add("jsonb_path_query_array", kJsonb, path_query_array);
-  add("jsonb_path_query", kJsonb, nullptr).open = path_query;
-  table.add("@?", {kJsonb, kJsonpath}, kBool, path_exists);
-  table.add("@@", {kJsonb, kJsonpath}, kBool, path_match);
+  add("jsonb_path_exists", kBool, walking<path_exists>);
+  add("jsonb_path_match", kBool, walking<path_match>);
+  add("jsonb_path_query_first", kJsonb, walking<path_query_first>);
+  add("jsonb_path_query_array", kJsonb, walking<path_query_array>);
+  add("jsonb_path_query", kJsonb, nullptr).open = walking<path_query>;
+  table.add("@?", {kJsonb, kJsonpath}, kBool, walking<path_exists>);
+  table.add("@@", {kJsonb, kJsonpath}, kBool, walking<path_match>);
   table.refuse("@@", {kText, kText});
 }
 
