@@ -59,9 +59,7 @@ void Strand::set_current(Strand* strand) { running = strand; }
 
 std::size_t Strand::new_local_slot() {
   static std::atomic<std::size_t> taken = 0;
-  const std::size_t slot = taken++;
-  CHECK(slot < std::tuple_size_v<decltype(locals)>);
-  return slot;
+  return taken++;
 }
 
 }  // namespace tideline

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <memory>
+#include <vector>
 
 #include "runtime/clock.h"
 
@@ -29,7 +30,7 @@ class Strand {
   [[nodiscard]] virtual LightStrand* light() { return nullptr; }
 
   [[nodiscard]] static std::size_t new_local_slot();
-  std::array<std::shared_ptr<void>, 16> locals;
+  std::vector<std::shared_ptr<void>> locals;
   std::shared_ptr<TaskWaits> waits;  // Null unless they are watched.
 };
 

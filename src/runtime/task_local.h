@@ -8,11 +8,12 @@ namespace tideline {
 template <class T>
 T& task_local() {
   static const std::size_t slot = Strand::new_local_slot();
-  std::shared_ptr<void>& value = Strand::current().locals[slot];
-  if (!value) [[unlikely]] {
-    value = std::make_shared<T>();
+  auto& locals = Strand::current().locals;
+  if (slot >= locals.size() || !locals[slot]) [[unlikely]] {
+    if (slot >= locals.size()) locals.resize(slot + 1);
+    locals[slot] = std::make_shared<T>();
   }
-  return *static_cast<T*>(value.get());
+  return *static_cast<T*>(locals[slot].get());
 }
 
 }  // namespace tideline

@@ -45,6 +45,15 @@ TEST(LightTask, KeepsItsOwnLocalsAndExceptions) {
   });
 }
 
+TEST(LightTask, HasAnyNumberOfKindsOfLocal) {
+  on_light_tasks(1, [](std::size_t) {
+    []<std::size_t... Kinds>(std::index_sequence<Kinds...>) {
+      ((task_local<std::array<std::size_t, Kinds + 1>>()[0] = Kinds), ...);
+      EXPECT_TRUE(((task_local<std::array<std::size_t, Kinds + 1>>()[0] == Kinds) && ...));
+    }(std::make_index_sequence<40>());
+  });
+}
+
 TEST(LightTask, LongWorkDoesNotKeepOthersFromRunning) {
   const std::size_t hogs = 3 * cpu_count();
   std::atomic<std::size_t> started = 0;
