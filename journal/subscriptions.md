@@ -17,13 +17,14 @@
 
 ## Runs of `bench/move_in.py`
 
-PostgreSQL, three nodes and the load shared four cores of a machine with a load of 50 to 90, so these are lower bounds. The nodes' data was in memory. Payments were offered at 5,000 a second.
-The primary was killed during the copy, and again during the stream. In each run both sides were equal at both switches, and no payment was lost or doubled.
+PostgreSQL, three nodes and the load shared four cores of a machine with a load of 50 to 90, so these are lower bounds. The nodes' data was in memory. Payments were offered at 5,000 a second, and replaced no receipts.
+The primary was killed once the first table was copied, and again during the stream. In each run both sides were equal at both switches, and no payment was lost or doubled.
 
 | Ledger | PostgreSQL held | Copy | A backlog is applied at | Pause to move in | Pause to go back |
 |---|--:|--:|--:|--:|--:|
 | 0.3 GB | 4,999/s | 7 s | 18,500/s | 1.1 s | 1.2 s |
 | 2.2 GB, PostgreSQL on a busy disk, caches of 256 MiB | 2,888/s | 67 s | 6,800/s | 4.1 s | 2.9 s |
+| 2.2 GB, PostgreSQL in memory, caches of 256 MiB | 5,000/s | 59 s | 7,800/s | 5.7 s | 2.5 s |
 
 Comparing the two sides took about 40 s at 2.2 GB, so it cannot be done inside the pause. Only its two snapshots are taken there.
 
