@@ -10,6 +10,7 @@
 #include "sql/ddl/column_eraser.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/release_gate.h"
+#include "sql/ddl/temporary.h"
 #include "sql/exec/key_watcher.h"
 #include "sql/session/connection.h"
 #include "sql/types/text.h"
@@ -107,9 +108,16 @@ class SqlEngine final : public Engine {
       for (const auto& [oid, table] : catalog->tables) {
         if (!table->dropped_columns.empty()) services_.has_dropped_columns = true;
       }
+      // No session has written here yet.
+      for (const auto& [oid, schema] : catalog->schemas) {
+        if (!sweeper_.joinable() && names_temporary_schema(schema->name))
+          services_.abandoned_schemas.add(oid);
+      }
       return adopt_catalog(transaction, *catalog, superuser, verifier, shard_id);
     }));
     if (!eraser_.joinable()) {
+      sweeper_ = start_task("temp-sweeper",
+                            [this](const std::stop_token& stop) { drop_abandoned_schemas(services_, stop); });
       eraser_ = start_task("column-eraser",
                            [this](const std::stop_token& stop) { erase_dropped_columns(services_, stop); });
     }
@@ -305,6 +313,7 @@ class SqlEngine final : public Engine {
   std::map<std::uint32_t, Connection*> sessions_;  // Guarded by mutex_, as is last_id_.
   std::uint32_t last_id_ = 0;
   Task eraser_;
+  Task sweeper_;
 };
 
 }  // namespace

@@ -441,6 +441,7 @@ void Settings::derive_effects() {
   format_.date_order_is_chosen = is_given;
   effects_.avoids_whole_tables = value_of("enable_seqscan") == "off";
   const std::string binding =
+      std::to_string(private_mark_) + ' ' +
       fmt::format("{:d}{} {:d} {:d} {} {} {}\n{}", effects_.is_replica, value_of("enable_seqscan"),
                   format_.date_order_is_chosen, format_.iso_intervals, format_.extra_float_digits, dates,
                   value_of("TimeZone"), value_of("search_path"));

@@ -59,6 +59,11 @@ class Settings {
   void force(std::string_view name, std::string_view value);
   // For a subscription's session, and for good.
   void act_as_replica();
+  // From now on a text may mean something else to this session than to any other.
+  void bind_privately(std::uint32_t mark) {
+    private_mark_ = mark;
+    derive_effects();
+  }
   // Makes the present values the session's defaults.
   void keep_as_defaults();
 
@@ -114,6 +119,7 @@ class Settings {
   std::vector<std::pair<std::size_t, Values>> undo_;
   MemoryCharge memory_;
   Effects effects_;
+  std::uint32_t private_mark_ = 0;
   bool changed_ = true;
 };
 

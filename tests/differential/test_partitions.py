@@ -87,6 +87,8 @@ def servers(lone_node, postgres):
 
 def test_random_trees(servers):
     pair = Pair(*servers)
+    # PostgreSQL's own pruning loses rows of some of these trees.
+    pair.theirs.run("SET enable_partition_pruning = off")
     for rng in (random.Random(f"{seed} {number}") for seed in SEEDS for number in range(3)):
         clause, partitions = tree(rng, "t")
         pair.check(f"CREATE TABLE t (id int, a int, b int, c int, n int DEFAULT 0) {clause}")

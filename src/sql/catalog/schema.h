@@ -234,6 +234,8 @@ struct PartitionBound {
   Oid narrowed_by = 0;  // So that each new sibling changes a default partition's record.
 };
 
+// The rows of all three are logged, but only those of the first are published.
+enum class Persistence : std::uint8_t { kPermanent, kUnlogged, kTemporary };
 enum class OnCommit : std::uint8_t { kPreserveRows, kDeleteRows, kDrop };
 
 // Rows are clustered by the primary key; without one, by a hidden number.
@@ -247,9 +249,9 @@ struct Table : Object {
   std::vector<Trigger> triggers;  // By name, which is the order in which they fire.
   std::vector<Membership> memberships;
   ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
-  Oid identity_index = 0;                        // For kIndex. It may have been dropped since.
-  std::vector<DroppedColumn> dropped_columns;    // By number. They are not among `columns`.
-  bool unlogged = false;                         // It is logged all the same, but never published.
+  Oid identity_index = 0;                      // For kIndex. It may have been dropped since.
+  std::vector<DroppedColumn> dropped_columns;  // By number. They are not among `columns`.
+  Persistence persistence = Persistence::kPermanent;
   OnCommit on_commit = OnCommit::kPreserveRows;  // Of a temporary table.
 
   // See partitions.h.

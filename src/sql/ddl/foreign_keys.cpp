@@ -5,6 +5,7 @@
 
 #include "sql/catalog/partitions.h"
 #include "sql/ddl/ddl.h"
+#include "sql/ddl/release_gate.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/exec/reference.h"
 #include "sql/plan/planner.h"
@@ -206,6 +207,7 @@ void TableEditor::add_foreign_key(const WrittenKey& written) {
   require_new_constraint(key.name);
 
   const Table& parent = lock_parent(*constraint.pktable);
+  require_lasting_parent(table_, parent);
   key.columns = key_columns(table_, names);
   if (std::set(names.begin(), names.end()).size() != names.size())
     throw unsupported("a foreign key that names a column twice");
@@ -387,6 +389,35 @@ void TableEditor::verify_foreign_keys() {
     const CatalogPtr catalog = load_catalog(change_.runtime.transaction, snapshot, &change_.catalog());
     Reference(change_.runtime, catalog, *catalog->tables.at(child), *key_in(*catalog)).verify_all(snapshot);
   }
+}
+
+void require_lasting_parent(const Table& child, const Table& parent) {
+  if (parent.persistence > child.persistence ||
+      (child.persistence == Persistence::kTemporary && parent.persistence != child.persistence)) {
+    throw SqlError(sqlstate::kInvalidTableDefinition,
+                   R"(table "{}" cannot refer to "{}", since one is temporary or unlogged)", child.name,
+                   parent.name);
+  }
+  if (parent.on_commit == OnCommit::kDeleteRows && child.on_commit == OnCommit::kPreserveRows)
+    throw SqlError(sqlstate::kFeatureNotSupported, "unsupported ON COMMIT and foreign key combination");
+}
+
+void TableEditor::set_persistence(Persistence persistence) {
+  if (table_.is_partitioned()) throw wrong_kind(table_.name, "plain table");
+  if (table_.persistence == Persistence::kTemporary)
+    throw SqlError(sqlstate::kInvalidTableDefinition,
+                   "cannot change logged status of table \"{}\" because it is temporary", table_.name);
+  if (persistence == Persistence::kUnlogged) {
+    if (!table_.memberships.empty())
+      throw SqlError(sqlstate::kNotInPrerequisiteState,
+                     "cannot change table \"{}\" to unlogged because it is part of a publication",
+                     table_.name);
+    require_upgraded_shard(change_.runtime, "UNLOGGED");
+  }
+  table_.persistence = persistence;
+  for (const ForeignKey& key : table_.foreign_keys)
+    require_lasting_parent(table_, lock_related(key.parent, txn::LockMode::kRead));
+  for_each_key_to_here([&](const Table& child, const ForeignKey&) { require_lasting_parent(child, table_); });
 }
 
 void drop_foreign_keys_of(SchemaChange& change, Oid oid, const std::set<Oid>& going, bool cascade) {

@@ -20,6 +20,7 @@ struct Definition {
 // What a DROP, a COMMENT, a RENAME or a change of owner or schema acts on. Undefined for other statements.
 [[nodiscard]] PgQuery__ObjectType subject_of(const Node& statement);
 
+void drop_schemas(SchemaChange& change, const Node& statement);
 void require_create_on_database(SchemaChange& change);
 
 // Copies to edit, which the user must own. kRead keeps out only other changes of this definition.

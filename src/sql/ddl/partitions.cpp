@@ -128,6 +128,13 @@ void narrow_default(SchemaChange& change, Oid parent, Oid added) {
 // Without a default partition, no row that is being written could belong to the new one.
 void add_partition(SchemaChange& change, const Table& parent, TableEditor& editor,
                    const PgQuery__PartitionBoundSpec& spec) {
+  if ((parent.persistence == Persistence::kTemporary) !=
+      (editor.table().persistence == Persistence::kTemporary))
+    throw SqlError(sqlstate::kWrongObjectType,
+                   "a partition must be temporary if, and only if, its parent is");
+  // Its rows may be those of a foreign key's parent.
+  if (editor.table().on_commit == OnCommit::kDeleteRows)
+    throw unsupported("ON COMMIT DELETE ROWS for a partition");
   hold_off_wide_publications(change);
   PartitionBound bound = bind_bound(change.runtime, parent, spec);
   const PartitionMap& map = partition_map(change.catalog(), parent.oid);

@@ -138,7 +138,8 @@ struct Objects {
     const QualifiedName name(change.runtime, *written.relation);
     const auto found = change.lock(name, txn::LockMode::kRead);
     if (!found) throw change.missing_relation(name);
-    if (found->kind != RelationKind::kTable)
+    if (found->kind != RelationKind::kTable ||
+        change.catalog().tables.at(found->oid)->persistence != Persistence::kPermanent)
       throw SqlError(sqlstate::kInvalidParameterValue, "cannot add relation \"{}\" to publication",
                      name.name);
     change.require_owner(*change.catalog().find_table(found->oid), "table");
@@ -157,7 +158,7 @@ struct Objects {
 void add_schema(SchemaChange& change, Publication& publication, Oid schema) {
   require_superuser(change, "publish the tables in a schema");
   const std::string_view name = schema_name(change.catalog(), schema);
-  if (schema == kCatalogSchemaOid)
+  if (schema == kCatalogSchemaOid || names_temporary_schema(name))
     throw SqlError(sqlstate::kInvalidParameterValue, "cannot add schema \"{}\" to publication", name);
   if (publication.schemas.emplace(schema, change.new_oid()).second) return;
   throw SqlError(sqlstate::kDuplicateObject, "schema \"{}\" is already member of publication \"{}\"", name,

@@ -11,6 +11,7 @@
 #include "sql/catalog/view.h"
 #include "sql/ddl/release_gate.h"
 #include "sql/plan/planner.h"
+#include "sql/system/objects.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -123,6 +124,14 @@ void SchemaChange::acquire(std::uint64_t number, txn::LockMode mode) {
 QualifiedName::QualifiedName(const Runtime& runtime, const PgQuery__RangeVar& written)
     : schema(written.schemaname), name(written.relname) {
   check_relation_name(runtime, written);
+  if (*written.relpersistence == 't') make_temporary();
+}
+
+void QualifiedName::make_temporary() {
+  if (schema.empty()) schema = kTemporarySchemaAlias;
+  if (!schema.starts_with(kTemporarySchemaAlias))
+    throw SqlError(sqlstate::kInvalidTableDefinition,
+                   "cannot create temporary relation in non-temporary schema");
 }
 
 QualifiedName::QualifiedName(std::vector<std::string> parts) {
@@ -171,11 +180,47 @@ void SchemaChange::require_owner(const Object& object, std::string_view kind) {
 }
 
 Oid SchemaChange::require_schema(std::string_view name) {
-  if (const std::optional<Oid> schema = find_schema(catalog(), name)) return *schema;
+  if (const std::optional<Oid> schema = runtime.schema_named(catalog(), name)) return *schema;
   throw missing_schema(name);
 }
 
+Oid SchemaChange::make_temporary_schema() {
+  if (runtime.temporary_schema == 0) runtime.settings.bind_privately(runtime.temporary_schema = new_oid());
+  if (catalog().schemas.contains(runtime.temporary_schema)) return runtime.temporary_schema;
+  require_upgraded_shard(runtime, "a temporary object");
+  Schema schema;
+  schema.oid = runtime.temporary_schema;
+  schema.name = fmt::format("{}_{}", kTemporarySchemaAlias, schema.oid);
+  schema.owner = kDatabaseOwnerOid;
+  schema.grants[kEveryRole] = privilege::kUsage | privilege::kCreate;  // Whichever the session acts as.
+  (void)claim(kNoSchema, schema.name);
+  save(schema);
+  return schema.oid;
+}
+
+void SchemaChange::rely_on_schema(const Object& object) {
+  rely_on(object.schema);
+  const Oid temporary = runtime.temporary_schema;
+  const Object* before = temporary != 0 ? find_object_with_oid(runtime.catalog(), object.oid) : nullptr;
+  if (before != nullptr && (before->schema == temporary) != (object.schema == temporary))
+    throw SqlError(sqlstate::kFeatureNotSupported, "cannot move objects into or out of temporary schemas");
+}
+
+// No CASCADE drops a column, so it would keep the temporary table for ever.
+void SchemaChange::require_lasting_types(const Object& user, const std::set<Oid>& types) {
+  if (runtime.temporary_schema == 0 || user.schema == runtime.temporary_schema) return;
+  for (const Oid oid : types) {
+    const Object* definer = find_object_with_oid(catalog(), oid);
+    if (definer != nullptr && definer->schema == runtime.temporary_schema)
+      throw unsupported(
+          fmt::format("using the temporary object \"{}\" in a permanent table or type", definer->name));
+  }
+}
+
 Oid SchemaChange::schema_to_create_in(std::string_view name) {
+  const std::vector<std::string>& sought = runtime.settings.effects().search_path;
+  if ((name.empty() && !sought.empty() ? std::string_view(sought[0]) : name) == kTemporarySchemaAlias)
+    return make_temporary_schema();
   const std::vector<Oid> path =
       name.empty() ? runtime.search_path(catalog(), false) : std::vector{require_schema(name)};
   if (path.empty()) throw SqlError(sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
@@ -236,15 +281,19 @@ bool has_fixed_fields(const Catalog& catalog, TypeId type) {
 
 NamedType SchemaChange::use_type(const PgQuery__TypeName& name) {
   const NamedType named = bind_type(name, runtime);
+  use_type(named, name.location);
+  return named;
+}
+
+void SchemaChange::use_type(const NamedType& named, int location) {
   const TypeId type = named.type.id;
   if (!is_storable(type) || !has_fixed_fields(catalog(), type))
-    throw unsupported(fmt::format("a column of type {}", type_name(named.type, &runtime)), name.location);
+    throw unsupported(fmt::format("a column of type {}", type_name(named.type, &runtime)), location);
   if (is_newly_storable(type))
     require_upgraded_shard(runtime, fmt::format("storing type {}", type_name(type, &runtime)));
   std::set<Oid> definers;
   add_definer_of(named, definers);
   for (const Oid definer : definers) rely_on(definer);
-  return named;
 }
 
 std::optional<Oid> SchemaChange::may_create(const QualifiedName& name, bool if_not_exists) {

@@ -15,6 +15,7 @@ inline constexpr SqlState kSuccess = "00000";
 struct QualifiedName {
   QualifiedName(const Runtime& runtime, const PgQuery__RangeVar& name);
   explicit QualifiedName(std::vector<std::string> parts);
+  void make_temporary();  // Throws if it names another schema.
 
   std::string schema;
   std::string name;
@@ -67,6 +68,7 @@ class SchemaChange {
   void rely_on(Oid schema_or_type);
   // What a column or a domain is being given.
   [[nodiscard]] NamedType use_type(const PgQuery__TypeName& name);
+  void use_type(const NamedType& named, int location = -1);
 
   // Takes one lock: see catalog/lock_numbers.h.
   void acquire(std::uint64_t number, txn::LockMode mode);
@@ -108,7 +110,7 @@ class SchemaChange {
 
   template <class T>
   void save(const T& object) {
-    if constexpr (std::derived_from<T, Object>) rely_on(object.schema);
+    if constexpr (std::derived_from<T, Object>) rely_on_schema(object);
     if constexpr (std::same_as<T, Table>) {
       rely_on_others(object, relations_used_by(object));
     } else if constexpr (std::derived_from<T, Object>) {
@@ -116,6 +118,8 @@ class SchemaChange {
     }
     if constexpr (requires { types_used_by(object); }) {
       for (const Oid type : types_used_by(object)) rely_on(type);
+      if constexpr (std::same_as<T, Table> || std::same_as<T, UserType>)
+        require_lasting_types(object, types_used_by(object));
     }
     writer_.put(object);
     runtime.catalog_changed();
@@ -136,6 +140,9 @@ class SchemaChange {
   // Those on a relation are tested under its lock, and so cannot be lost.
   bool keeps_rights_of(const StoredRole& before);
   void acquire_above(Oid table, txn::LockMode mode);
+  void rely_on_schema(const Object& object);
+  Oid make_temporary_schema();
+  void require_lasting_types(const Object& user, const std::set<Oid>& types);
   void require_whole_snapshot();
 
   CatalogWriter writer_;
@@ -154,6 +161,9 @@ class SchemaChange {
 void give_to(Object& object, Oid owner);
 [[nodiscard]] std::uint16_t require_column(const Table& table, const std::string& name);
 
+// It has its name, but no columns yet. Nothing if it exists, and that is allowed.
+[[nodiscard]] std::optional<Table> new_table(SchemaChange& change, const PgQuery__RangeVar& written,
+                                             PgQuery__OnCommitAction on_commit, bool if_not_exists);
 void create_table(SchemaChange& change, const PgQuery__CreateStmt& statement);
 void alter_table(SchemaChange& change, const PgQuery__AlterTableStmt& statement);
 void create_index(SchemaChange& change, const PgQuery__IndexStmt& statement);

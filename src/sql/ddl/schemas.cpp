@@ -96,6 +96,7 @@ void drop(SchemaChange& change, const Node& node) {
 
 void rename(SchemaChange& change, const Node& node) {
   Schema schema = lock_schema(change, node.rename_stmt->subname, txn::LockMode::kRead);
+  if (names_temporary_schema(schema.name)) throw unsupported("renaming a temporary schema");
   claim_name(change, node.rename_stmt->newname);
   require_no_index_calls_into(change, schema.oid);
   change.release(kNoSchema, std::exchange(schema.name, node.rename_stmt->newname));
@@ -148,6 +149,8 @@ void move_relation(SchemaChange& change, const Node& node) {
 }
 
 }  // namespace
+
+void drop_schemas(SchemaChange& change, const Node& statement) { drop(change, statement); }
 
 void require_create_on_database(SchemaChange& change) {
   if (!change.user().superuser && !change.user().can_create_schemas) {

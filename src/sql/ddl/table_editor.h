@@ -45,6 +45,7 @@ class TableEditor {
 
   // In foreign_keys.cpp.
   void alter_constraint(const PgQuery__Constraint& constraint);
+  void set_persistence(Persistence persistence);
 
   // In inheritance.cpp. save() gives each partition these steps, and then the table's constraints, indexes
   // and row triggers.
@@ -57,6 +58,11 @@ class TableEditor {
   void leave_parent();
   // Without its name.
   Index& add_index_like(const Index& model);
+
+  // In table_copies.cpp, for a new table. LIKE takes two steps, as a column with constraints does.
+  void add_plain_column(const std::string& name, NamedType type);
+  void add_columns_like(const PgQuery__TableLikeClause& like);
+  void add_constraints_like(const PgQuery__TableLikeClause& like);
 
  private:
   struct WrittenKey {
@@ -171,6 +177,9 @@ void check_index_method(const PgQuery__IndexStmt& statement);
 
 // For an index's expression or predicate, if there is one.
 void require_immutable(const StoredExpr& expr);
+
+// Throws if the rows of a foreign key's parent could go while its children stay.
+void require_lasting_parent(const Table& child, const Table& parent);
 
 // For DROP TABLE. The tables in `going` are dropped with it.
 void drop_foreign_keys_of(SchemaChange& change, Oid table, const std::set<Oid>& going, bool cascade);

@@ -4,6 +4,7 @@
 #include "sql/catalog/partitions.h"
 #include "sql/ddl/partitions.h"
 #include "sql/ddl/publications.h"
+#include "sql/ddl/release_gate.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/triggers.h"
 
@@ -110,6 +111,10 @@ void apply(SchemaChange& change, TableEditor& editor, const PgQuery__AlterTableC
       return editor.add_identity(require_column(table, command.name), *command.def->constraint);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
       return check_storage_options(NODES(*command.def->list, items), true);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
+      return editor.set_persistence(Persistence::kPermanent);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged:
+      return editor.set_persistence(Persistence::kUnlogged);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ReplicaIdentity:
       return set_replica_identity(change, table, *command.def->replica_identity_stmt);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner:
@@ -217,23 +222,44 @@ void change_sequence_owner(SchemaChange& change, Sequence sequence, NodeList com
 
 }  // namespace
 
-void create_table(SchemaChange& change, const PgQuery__CreateStmt& statement) {
-  refuse_other_fields(statement.base, {"relation", "table_elts", "options", "if_not_exists", "partspec",
-                                       "partbound", "inh_relations"});
-  if (statement.n_inh_relations > 0 && statement.partbound == nullptr) throw unsupported("INHERITS");
-  check_storage_options(NODES(statement, options), true);
-  const QualifiedName name(change.runtime, *statement.relation);
-  const std::optional<Oid> schema = change.may_create(name, statement.if_not_exists != 0);
-  if (!schema) return;
+std::optional<Table> new_table(SchemaChange& change, const PgQuery__RangeVar& written,
+                               PgQuery__OnCommitAction on_commit, bool if_not_exists) {
+  const QualifiedName name(change.runtime, written);
+  const std::optional<Oid> schema = change.may_create(name, if_not_exists);
+  if (!schema) return std::nullopt;
 
   Table table;
   table.name = name.name;
   table.owner = change.user().oid;
   table.schema = *schema;
+  if (table.schema == change.runtime.temporary_schema) {
+    table.persistence = Persistence::kTemporary;
+  } else if (on_commit > PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP) {
+    throw SqlError(sqlstate::kInvalidTableDefinition, "ON COMMIT can only be used on temporary tables");
+  } else if (*written.relpersistence == 'u') {
+    require_upgraded_shard(change.runtime, "UNLOGGED");
+    table.persistence = Persistence::kUnlogged;
+  }
+  if (on_commit == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DELETE_ROWS) table.on_commit = OnCommit::kDeleteRows;
+  if (on_commit == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DROP) table.on_commit = OnCommit::kDrop;
   table.oid = change.claim(table.schema, table.name);
-  TableEditor editor(change, std::move(table));
+  return table;
+}
+
+void create_table(SchemaChange& change, const PgQuery__CreateStmt& statement) {
+  refuse_other_fields(statement.base, {"relation", "table_elts", "options", "if_not_exists", "partspec",
+                                       "partbound", "inh_relations", "oncommit"});
+  if (statement.n_inh_relations > 0 && statement.partbound == nullptr) throw unsupported("INHERITS");
+  check_storage_options(NODES(statement, options), true);
+  if (statement.partspec != nullptr && *statement.relation->relpersistence == 'u')
+    throw unsupported("an unlogged partitioned table");
+  std::optional<Table> table =
+      new_table(change, *statement.relation, statement.oncommit, statement.if_not_exists != 0);
+  if (!table) return;
+  TableEditor editor(change, *std::move(table));
   if (statement.partbound != nullptr) create_partition(change, editor, statement);
   for (const Node* element : NODES(statement, table_elts)) {
+    if (NODE_IS(*element, TABLE_LIKE_CLAUSE)) editor.add_columns_like(*element->table_like_clause);
     if (!NODE_IS(*element, COLUMN_DEF)) continue;
     statement.partbound != nullptr ? editor.override_column(*element->column_def)
                                    : editor.add_column(*element->column_def);
@@ -244,9 +270,12 @@ void create_table(SchemaChange& change, const PgQuery__CreateStmt& statement) {
       editor.add_column_constraints(*element->column_def);
     } else if (NODE_IS(*element, CONSTRAINT)) {
       editor.add_constraint(*element->constraint);
-    } else {
+    } else if (!NODE_IS(*element, TABLE_LIKE_CLAUSE)) {
       throw unsupported(node_name(*element));
     }
+  }
+  for (const Node* element : NODES(statement, table_elts)) {
+    if (NODE_IS(*element, TABLE_LIKE_CLAUSE)) editor.add_constraints_like(*element->table_like_clause);
   }
   editor.save();
   if (statement.partbound != nullptr) admit_partition(change, editor.table());

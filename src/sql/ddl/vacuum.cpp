@@ -82,6 +82,9 @@ std::vector<Oid> find_tables(Runtime& runtime, const PgQuery__VacuumStmt& statem
 void rewrite_table(SchemaChange& change, Oid oid, bool verbose) {
   const auto find_own = [&]() -> const Table* {
     const Table* table = change.catalog().find_table(oid);
+    if (table != nullptr && table->persistence == Persistence::kTemporary &&
+        table->schema != change.runtime.temporary_schema)
+      return nullptr;
     if (table == nullptr || change.user().superuser || change.user().oid == table->owner) return table;
     change.runtime.warn("01000", fmt::format("permission denied to vacuum \"{}\", skipping it", table->name));
     return nullptr;

@@ -149,6 +149,16 @@ View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStm
   }
 }
 
+bool reads_temporary_relations(SchemaChange& change, const PgQuery__ViewStmt& statement) {
+  const Oid temporary = change.runtime.temporary_schema;
+  if (temporary == 0 || *statement.view->relpersistence == 't') return false;
+  const View view = with_query(change, {}, statement);
+  return std::ranges::any_of(view.needs(), [&](Oid oid) {
+    const Object* needed = find_object_with_oid(change.catalog(), oid);
+    return needed != nullptr && needed->schema == temporary;
+  });
+}
+
 void create(SchemaChange& change, const Node& node) {
   const PgQuery__ViewStmt& statement = *node.view_stmt;
   refuse_other_fields(statement.base, {"view", "aliases", "query", "replace"});
@@ -156,6 +166,12 @@ void create(SchemaChange& change, const Node& node) {
       with != nullptr && with->location < 0)
     throw unsupported("CREATE RECURSIVE VIEW");
   QualifiedName name(change.runtime, *statement.view);
+  if (*statement.view->relpersistence == 'u')
+    throw SqlError(sqlstate::kSyntaxError, "views cannot be unlogged");
+  if (reads_temporary_relations(change, statement)) {
+    change.runtime.notice(kSuccess, fmt::format("view \"{}\" will be a temporary view", name.name));
+    name.make_temporary();
+  }
   const Oid schema = change.schema_to_create_in(name.schema);
   name.schema = schema_name(change.catalog(), schema);
   (void)change.may_create_in(schema, name.name, false);

@@ -22,8 +22,8 @@ class KeyWatcher final : public RowListener {
   struct Watch {
     [[nodiscard]] std::size_t nulls_in(const Value* row) const;
     [[nodiscard]] bool needs_parent(const Value* row) const;
-    [[nodiscard]] QueuedEvent::Head child_written() const {
-      return QueuedEvent::head_for(QueuedEvent::kChildWritten, *key, child, child);
+    [[nodiscard]] QueuedEvent::Head child_written(const Table& leaf) const {
+      return QueuedEvent::head_for(QueuedEvent::kChildWritten, *key, child, leaf.oid);
     }
 
     const ForeignKey* key;
@@ -48,7 +48,11 @@ class KeyWatcher final : public RowListener {
 
 KeyWatcher::KeyWatcher(const Execution& execution, const Table& table)
     : execution_(execution), table_(table) {
-  for (const ForeignKey& key : table.foreign_keys) as_child_.push_back({&key, table.oid, key.columns});
+  // So all partitions share one Reference.
+  for (const ForeignKey& key : table.foreign_keys) {
+    const auto [declarer, declared] = origin_of(*execution.catalog, table, key);
+    as_child_.push_back({declared, declarer->oid, key.columns});
+  }
   for (const Table* parent : lineage_of(*execution.catalog, table)) {
     for (const Oid oid : parent->children) {
       const Table& child = *execution.catalog->tables.at(oid);
@@ -99,7 +103,7 @@ void KeyWatcher::add_for_child(const Watch& watch, const Value* row, ByteView ro
   if (!watch.needs_parent(row)) return;
   values_.clear();
   pack(watch, row);
-  execution_.runtime().events.add({watch.child_written(), row_key, values_});
+  execution_.runtime().events.add({watch.child_written(table_), row_key, values_});
 }
 
 void KeyWatcher::add_for_parent(const Watch& watch, const Value* before, const Value* after) {
@@ -128,7 +132,7 @@ void KeyWatcher::row_changed(const RowChange& change) {
   switch (change.kind) {
     case RowChange::Kind::kInsert:
       for (const Watch& watch : as_child_) {
-        execution_.runtime().events.mark_pending(watch.child_written());
+        execution_.runtime().events.mark_pending(watch.child_written(table_));
         add_for_child(watch, change.after, change.key);
       }
       return;
@@ -154,7 +158,8 @@ void KeyWatcher::updated(const RowChange& change) {
       add_for_parent(watch, before, after);
   }
   for (const Watch& watch : as_child_) {
-    if (own && watch.needs_parent(after)) execution_.runtime().events.mark_pending(watch.child_written());
+    if (own && watch.needs_parent(after))
+      execution_.runtime().events.mark_pending(watch.child_written(table_));
     // An earlier event would not find a row that has moved. PostgreSQL checks any second write, which shows
     // only on a row that was never checked.
     if ((own && (change.moved || watch.key->not_valid)) ||

@@ -29,6 +29,7 @@ std::vector<Oid> Runtime::search_path(const Catalog& in, bool implicit) const {
   std::vector<Oid> path;
   if (implicit && std::ranges::count(names, "pg_catalog") == 0) path.push_back(kCatalogSchemaOid);
   for (const std::string& name : names) {
+    if (names_temporary_schema(name)) continue;
     const std::optional<Oid> schema =
         find_schema(in, name == "$user" && !in.schemas.empty() ? role(in).name : name);
     if (schema && std::ranges::count(path, *schema) == 0 && may_in_schema(in, *schema, privilege::kUsage))
@@ -37,9 +38,30 @@ std::vector<Oid> Runtime::search_path(const Catalog& in, bool implicit) const {
   return path;
 }
 
+std::vector<Oid> Runtime::relation_path(const Catalog& in) const {
+  std::vector<Oid> path = search_path(in, true);
+  if (!in.schemas.contains(temporary_schema)) return path;
+  // It comes first, unless the setting gives it a place.
+  const std::vector<std::string>& names = settings.effects().search_path;
+  const auto named = std::ranges::find(names, kTemporarySchemaAlias);
+  const auto comes_later = [&](Oid schema) {
+    return named == names.end() || std::find(named, names.end(), schema_name(in, schema)) != names.end();
+  };
+  path.insert(std::ranges::find_if(path, comes_later), temporary_schema);
+  return path;
+}
+
+std::optional<Oid> Runtime::schema_named(const Catalog& in, std::string_view name) const {
+  if (name == kTemporarySchemaAlias && in.schemas.contains(temporary_schema)) return temporary_schema;
+  const std::optional<Oid> found = find_schema(in, name);
+  if (found && found != temporary_schema && names_temporary_schema(name))
+    throw SqlError(sqlstate::kFeatureNotSupported, "cannot access temporary objects of other sessions");
+  return found;
+}
+
 std::vector<Oid> Runtime::schemas_meant(const Catalog& in, std::string_view schema) const {
-  if (schema.empty()) return search_path(in, true);
-  const std::optional<Oid> found = find_schema(in, schema);
+  if (schema.empty()) return relation_path(in);
+  const std::optional<Oid> found = schema_named(in, schema);
   if (!found) return {};
   if (!may_in_schema(in, *found, privilege::kUsage))
     throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for schema {}", schema);

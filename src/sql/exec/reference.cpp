@@ -24,18 +24,19 @@ ExprPtr conversion(Runtime& runtime, std::size_t position, Type from, Type to, C
       .try_coerce(make_column(from, static_cast<std::uint32_t>(position)), to, coercion);
 }
 
-const Table& declarer_of(const Catalog& catalog, const Table& child, const ForeignKey& key) {
-  if (key.inherited_from == 0) return child;
-  const Table& above = *catalog.tables.at(child.partition_of);
-  const ForeignKey* source = find_heir(catalog, above, &Table::foreign_keys, key.inherited_from);
-  return source != nullptr ? declarer_of(catalog, above, *source) : child;
-}
-
 bool breaks_match_full(const ForeignKey& key, std::span<const Value> values) {
   return key.match_full && !std::ranges::all_of(values, &Value::is_null);
 }
 
 }  // namespace
+
+std::pair<const Table*, const ForeignKey*> origin_of(const Catalog& catalog, const Table& child,
+                                                     const ForeignKey& key) {
+  if (key.inherited_from == 0) return {&child, &key};
+  const Table& above = *catalog.tables.at(child.partition_of);
+  const ForeignKey* source = find_heir(catalog, above, &Table::foreign_keys, key.inherited_from);
+  return source != nullptr ? origin_of(catalog, above, *source) : std::pair(&child, &key);
+}
 
 const Index& referenced_index(const Table& parent, const ForeignKey& key) {
   const auto index = std::ranges::find(parent.indexes, key.parent_index, &Index::oid);
@@ -57,14 +58,15 @@ Reference::Reference(Runtime& runtime, CatalogPtr catalog, const Table& child, c
       transaction_(runtime.transaction),
       child_(child),
       key_(key),
-      declarer_(declarer_of(*catalog, child, key)),
+      declarer_(*origin_of(*catalog, child, key).first),
       parent_(*catalog->tables.at(key.parent)),
       parent_index_(referenced_index(parent_, key)),
       parent_columns_(parent_columns(parent_, key)),
       parent_marks_(marked(parent_, parent_columns_)),
+      child_marks_(marked(child, key.columns)),
       key_order_(key.columns.size()),
       parent_decoder_(parent_, parent_marks_),
-      child_decoder_(child, marked(child, key.columns)),
+      child_decoder_(child, child_marks_),
       whole_child_(child),
       execution_(runtime),
       taken_(key.columns.size()),
@@ -160,6 +162,7 @@ void Reference::handle(const QueuedEvent& event, KeyAction action, const txn::Sn
   for (Decoder in(event.values); !in.finished();) event_values_.push_back(unpack_value(in));
   const Values values = Values(event_values_).first(key_.columns.size());
   if (of_child) {
+    written_ = event.head.written;
     check_child(event.row, values, snapshot);
   } else if (encode(values, wanted_)) {
     const bool all_changed =
@@ -212,7 +215,9 @@ bool Reference::lock_parent(const txn::Snapshot& snapshot) {
 }
 
 bool Reference::child_still_has(ByteView row_key, Values values, const txn::Snapshot& snapshot) {
-  if (!must(transaction_.get(snapshot, child_.tree, row_key, found_, child_decoder_.fetch()))) return false;
+  child_decoder_.turn_to(*execution_.catalog->tables.at(written_), child_marks_);
+  if (!must(transaction_.get(snapshot, child_decoder_.table().tree, row_key, found_, child_decoder_.fetch())))
+    return false;
   const Values now = take_columns(found_, child_decoder_, key_.columns);
   for (std::size_t i = 0; i < now.size(); ++i) {
     if (!same_key_value(child_.columns[key_.columns[i]].type.id, now[i], values[i])) return false;
@@ -435,13 +440,13 @@ std::string Reference::describe(const Table& table, std::span<const std::uint16_
 
 SqlError Reference::orphan(Values of_child) const {
   SqlError error(kForeignKeyViolation,
-                 "insert or update on table \"{}\" violates foreign key constraint \"{}\"", child_.name,
-                 key_.name);
+                 "insert or update on table \"{}\" violates foreign key constraint \"{}\"",
+                 child_decoder_.table().name, key_.name);
   error.detail = std::ranges::any_of(of_child, &Value::is_null)
                      ? "MATCH FULL does not allow mixing of null and nonnull key values."
                      : fmt::format("Key {}is not present in table \"{}\".",
                                    describe(child_, key_.columns, of_child), parent_.name);
-  error.table = child_.name;
+  error.table = child_decoder_.table().name;
   error.constraint = key_.name;
   return error;
 }

@@ -6,6 +6,9 @@
 namespace tideline::sql {
 
 [[nodiscard]] const Index& referenced_index(const Table& parent, const ForeignKey& key);
+// The child and its key, or the partitioned table and the key from which it has inherited that.
+[[nodiscard]] std::pair<const Table*, const ForeignKey*> origin_of(const Catalog& catalog, const Table& child,
+                                                                   const ForeignKey& key);
 
 inline constexpr SqlState kForeignKeyViolation = "23503";
 
@@ -72,11 +75,12 @@ class Reference {
   txn::Transaction& transaction_;
   const Table& child_;
   const ForeignKey& key_;
-  const Table& declarer_;  // The child, or the partitioned table from which it has the key.
+  const Table& declarer_;  // See origin_of().
   const Table& parent_;
   const Index& parent_index_;
   std::vector<std::uint16_t> parent_columns_;
   std::vector<bool> parent_marks_;
+  std::vector<bool> child_marks_;
   std::vector<std::size_t> key_order_;  // For each part of the parent's index, the key's column.
   std::vector<ExprPtr> to_parent_;      // Casts of the child's values; null where they encode alike.
   std::vector<ExprPtr> to_child_;
@@ -90,7 +94,8 @@ class Reference {
   std::optional<TargetWriters> on_delete_;
   std::optional<TargetWriters> on_update_;
 
-  Bytes wanted_;  // The parent's key.
+  Oid written_ = child_.oid;  // Or the leaf of it that has the row which is being checked.
+  Bytes wanted_;              // The parent's key.
   Bytes other_key_;
   Bytes range_;
   std::vector<Value> event_values_;

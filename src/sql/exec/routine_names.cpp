@@ -18,7 +18,7 @@ std::vector<const Routine*> Runtime::resolve_routines(const Catalog& in, std::st
     (void)schemas_meant(in, schema_name(in, routine.schema));
     return {&routine};
   }
-  for (const Oid each : schemas_meant(in, schema)) {
+  for (const Oid each : schema.empty() ? search_path(in, true) : schemas_meant(in, schema)) {
     if (each == kCatalogSchemaOid) found.push_back(nullptr);
     for (auto [at, end] = in.routine_names.equal_range({each, std::string(name)}); at != end; ++at)
       found.push_back(at->second);

@@ -9,6 +9,7 @@
 #include "runtime/task.h"
 #include "sql/catalog/namespaces.h"
 #include "sql/catalog/store.h"
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/client.h"
 #include "sql/error.h"
 #include "sql/exec/event_queue.h"
@@ -39,6 +40,7 @@ struct Services {
   std::atomic<bool> has_dropped_columns = false;  // Or had. Until then, ColumnEraser need not look.
   bool read_only = false;                         // See EngineOptions.
   std::shared_ptr<routine::Programs> programs = routine::make_programs(workspace.budget);
+  AbandonedSchemas abandoned_schemas;
 };
 
 // What BEGIN and SET TRANSACTION choose.
@@ -166,6 +168,10 @@ class Runtime final : public Environment {
 
   // Those of search_path that exist and that the role may use; `implicit` adds pg_catalog.
   [[nodiscard]] std::vector<Oid> search_path(const Catalog& in, bool implicit) const;
+  // The same with pg_catalog and the temporary schema, in which only relations are sought.
+  [[nodiscard]] std::vector<Oid> relation_path(const Catalog& in) const;
+  // It knows pg_temp. Throws 0A000 for that of another session.
+  [[nodiscard]] std::optional<Oid> schema_named(const Catalog& in, std::string_view name) const;
   // These give null when it is absent. An empty `schema` stands for the search path. Throws 42501.
   [[nodiscard]] const RelationName* resolve(const Catalog& in, std::string_view schema,
                                             std::string_view name) const;
@@ -232,6 +238,7 @@ class Runtime final : public Environment {
   TransactionMode mode;
   Settings settings;
   EventQueue events{*this};
+  Oid temporary_schema = 0;  // Once it has needed one. A rollback or DISCARD may have removed it since.
   std::function<bool(Oid table)> has_cursor_on;
   StatementRunner* runner = nullptr;
   std::map<std::pair<Oid, Oid>, std::weak_ptr<const routine::Program>>

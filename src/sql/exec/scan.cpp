@@ -194,8 +194,8 @@ bool TableScan::next() {
     while (read_row()) {
       tick();
       if (path_.is_sample) slots()[source_.leaf_slot()] = Value::integer(table().oid);
+      if (source_.key) slots()[*source_.key] = Value::bytes(row_->key);  // The filter may read it, as ctid.
       if (!slots().passes(filter_)) continue;
-      if (source_.key) slots()[*source_.key] = Value::bytes(row_->key);
       if (source_.version) slots()[*source_.version] = Value::bytes(bytes_of(row_->header));
       return true;
     }

@@ -20,7 +20,16 @@ void Planning::use(const Object& table, txn::LockMode mode, Privileges needed) c
   execution.tables.push_back({&table, mode});
 }
 
+const PgQuery__IntoClause* into_clause_of(const Node& statement) {
+  if (NODE_IS(statement, CREATE_TABLE_AS_STMT)) return statement.create_table_as_stmt->into;
+  if (!NODE_IS(statement, SELECT_STMT)) return nullptr;
+  const PgQuery__SelectStmt* first = statement.select_stmt;
+  while (first->larg != nullptr) first = first->larg;
+  return first->into_clause;
+}
+
 bool is_plannable(const Node& statement) {
+  if (into_clause_of(statement) != nullptr) return false;
   return NODE_IS(statement, SELECT_STMT) || NODE_IS(statement, INSERT_STMT) ||
          NODE_IS(statement, UPDATE_STMT) || NODE_IS(statement, DELETE_STMT) ||
          NODE_IS(statement, COPY_STMT) || NODE_IS(statement, EXPLAIN_STMT);
@@ -47,8 +56,6 @@ void check_relation_name(const Runtime& runtime, const PgQuery__RangeVar& name) 
   if (*name.catalogname != '\0' && name.catalogname != runtime.database_name) {
     throw unsupported("a reference to another database", name.location);
   }
-  if (*name.relpersistence == 't') throw unsupported("a temporary table or sequence", name.location);
-  if (*name.relpersistence == 'u') throw unsupported("an unlogged table or sequence", name.location);
 }
 
 SqlError undefined_relation(const PgQuery__RangeVar& name) {

@@ -52,6 +52,8 @@ struct PlannedStatement {
   bool count_is_given = false;
 };
 
+// Of CREATE TABLE AS or SELECT INTO. Null for any other statement.
+[[nodiscard]] const PgQuery__IntoClause* into_clause_of(const Node& statement);
 [[nodiscard]] bool is_plannable(const Node& statement);
 [[nodiscard]] bool has_writes_in_with(const Node& select);
 // Plans against `execution.catalog`, and fills in the types of parameters.
@@ -63,7 +65,7 @@ struct PlannedStatement {
 [[nodiscard]] PlannedStatement plan_copy(Planning planning, const PgQuery__CopyStmt& copy);
 [[nodiscard]] PlannedStatement plan_explain(Planning planning, const PgQuery__ExplainStmt& explain);
 
-// Throws 0A000 for another database, or for a temporary or unlogged table.
+// Throws 0A000 for another database.
 void check_relation_name(const Runtime& runtime, const PgQuery__RangeVar& name);
 [[nodiscard]] SqlError undefined_relation(const PgQuery__RangeVar& name);
 // A user's table. Throws 42P01, or 42809 for another kind of relation.

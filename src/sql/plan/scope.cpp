@@ -107,7 +107,7 @@ Relation& QueryScope::add_relation(std::string name, std::vector<OutputColumn> c
 
 Relation& QueryScope::add_table(const Table& table, std::string name) {
   std::vector<OutputColumn> columns;
-  columns.reserve(table.columns.size());
+  columns.reserve(table.columns.size() + 2);
   for (const Column& column : table.columns) {
     columns.push_back(
         {column.name, column.type, table.oid,
@@ -115,6 +115,7 @@ Relation& QueryScope::add_table(const Table& table, std::string name) {
          column.domain});
   }
   if (table.is_partitioned()) columns.push_back({"tableoid", TypeId::kOid});
+  if (table.primary_key() == nullptr) columns.push_back({"", TypeId::kBytea});
   Relation& relation = add_relation(std::move(name), std::move(columns));
   if (relation.name == table.name) relation.schema = table.schema;
   relation.table = &table;
@@ -131,7 +132,10 @@ ExprPtr QueryScope::as_in_query(const StoredExpr& expr, Slot first) const {
   }
 }
 
-void QueryScope::make_target(Relation& relation) const { relation.key = slots().add(); }
+void QueryScope::make_target(Relation& relation) const {
+  relation.key = relation.has_row_key() ? static_cast<Slot>(relation.first + relation.columns.size() - 1)
+                                        : slots().add();
+}
 
 ExprPtr QueryScope::bind(const Node& node, Clause clause) {
   clause_ = clause;
@@ -400,7 +404,7 @@ ExprPtr QueryScope::column(std::span<const std::string_view> parts, int location
   }
   if (!qualifier.empty()) throw missing_relation(qualifier.back(), location);
   if (name == "tableoid" && names.relations.size() == 1 && names.relations[0]->has_tableoid())
-    return reference({names.relations[0], names.relations[0]->columns.size() - 1, {}}, location);
+    return reference({names.relations[0], names.relations[0]->visible_columns(), {}}, location);
   levels_up = 0;
   for (const QueryScope* scope = this; scope != nullptr; scope = scope->parent_, ++levels_up) {
     if (Relation* relation = scope->find_relation(parts)) {

@@ -61,11 +61,14 @@ struct Relation {
   int location = -1;            // Of its name, in the text of a new view.
   bool is_system_view = false;  // It has only some of the columns that PostgreSQL's has.
 
-  // It is then the last column, and `*` leaves it out.
+  // These two are its last columns, in this order, and `*` leaves them out.
   [[nodiscard]] bool has_tableoid() const {
     return is_system_view || (table != nullptr && table->is_partitioned());
   }
-  [[nodiscard]] std::size_t visible_columns() const { return columns.size() - (has_tableoid() ? 1 : 0); }
+  [[nodiscard]] bool has_row_key() const { return table != nullptr && table->primary_key() == nullptr; }
+  [[nodiscard]] std::size_t visible_columns() const {
+    return columns.size() - (has_tableoid() ? 1 : 0) - (has_row_key() ? 1 : 0);
+  }
   [[nodiscard]] TableSlots table_slots() const {
     TableSlots slots{table, first, used, key};
     slots.wanted.resize(table->columns.size());

@@ -23,20 +23,23 @@ Value identify_row(const Call& call) {
 
 }  // namespace
 
-ExprPtr system_column(const QueryScope& scope, const Relation& relation, std::string_view name, bool is_outer,
+ExprPtr system_column(const QueryScope& scope, Relation& relation, std::string_view name, bool is_outer,
                       const std::function<ExprPtr(std::size_t column)>& reference) {
   static const Function function{.name = "CTID", .result = kTid, .body = identify_row, .strict = false};
   if (name == "xmax" && relation.xmax && !is_outer) return make_column(TypeId::kOid, *relation.xmax);
   if (name != "ctid" || relation.table == nullptr) return nullptr;
   const Index* key = relation.table->primary_key();
-  if (key == nullptr || scope.planning.view_recorder != nullptr)
-    throw unsupported("ctid in a view, or of a table without a primary key,");
-  Expr call{.kind = ExprKind::kCall,
-            .index = static_cast<std::uint32_t>(key->parts.size()),
-            .type = kTid,
-
-            .function = &function};
-  for (const KeyPart& part : key->parts) call.args.push_back(reference(part.column));
+  if ((key == nullptr && relation.xmax) || scope.planning.view_recorder != nullptr)
+    throw unsupported("ctid in a view, or of a new row without a primary key,");
+  Expr call{.kind = ExprKind::kCall, .type = kTid, .function = &function};
+  if (key != nullptr) {
+    for (const KeyPart& part : key->parts) call.args.push_back(reference(part.column));
+  } else {
+    scope.make_target(relation);
+    for (std::size_t hidden = relation.visible_columns(); hidden < relation.columns.size(); ++hidden)
+      call.args.push_back(reference(hidden));
+  }
+  call.index = static_cast<std::uint32_t>(call.args.size());
   for (std::size_t column = 0; column < relation.table->columns.size(); ++column)
     call.args.push_back(reference(column));
   return finish(std::move(call));

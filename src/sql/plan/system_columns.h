@@ -6,7 +6,7 @@
 namespace tideline::sql {
 
 // Null unless the relation has one of this name.
-[[nodiscard]] ExprPtr system_column(const QueryScope& scope, const Relation& relation, std::string_view name,
+[[nodiscard]] ExprPtr system_column(const QueryScope& scope, Relation& relation, std::string_view name,
                                     bool is_outer,
                                     const std::function<ExprPtr(std::size_t column)>& reference);
 

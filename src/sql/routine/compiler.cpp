@@ -173,7 +173,7 @@ const Fragment* Compiler::fragment(std::string text) {
     made.uses.push_back({location, static_cast<std::uint32_t>(at)});
   };
   // As in PostgreSQL, other statements see no variables.
-  if (is_plannable(statement) || made.is_call) {
+  if (is_plannable(statement) || made.is_call || into_clause_of(statement) != nullptr) {
     for_each_node(statement.base, [&](const Node& node) {
       if (NODE_IS(node, COLUMN_REF))
         use(names_before_star(*node.column_ref), node.column_ref->location, ends_in_star(node));

@@ -4,9 +4,11 @@
 
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/subscriptions.h"
+#include "sql/ddl/temporary.h"
 #include "sql/exec/operators.h"
 #include "sql/replication_slots.h"
 #include "sql/routine/calls.h"
+#include "sql/session/table_from_query.h"
 #include "sql/types/interval.h"
 #include "sql/types/text.h"
 
@@ -155,8 +157,10 @@ void Commands::describe(Prepared& prepared, Locks locks) {
   std::unique_ptr<Plan> plan;
   if (prepared.plannable) {
     plan = plan_to_describe(prepared, locks);
-  } else if (node != nullptr && NODE_IS(*node, DECLARE_CURSOR_STMT)) {
-    Prepared query(prepared.script, node->declare_cursor_stmt->query);
+  } else if (node != nullptr && (NODE_IS(*node, DECLARE_CURSOR_STMT) || into_clause_of(*node) != nullptr)) {
+    std::optional<TableFromQuery> creation;
+    Prepared query(prepared.script, NODE_IS(*node, DECLARE_CURSOR_STMT) ? node->declare_cursor_stmt->query
+                                                                        : creation.emplace(*node).query());
     query.parameters = prepared.parameters;
     describe(query, locks);
     prepared.parameters = query.parameters;
@@ -296,6 +300,7 @@ std::optional<std::string> Commands::call(Portal& portal, bool among_others) {
 std::string Commands::run(Portal& portal, bool among_others) {
   const Node& node = *portal.prepared->node;
   runtime_.frame().text = portal.prepared->script->text();
+  if (into_clause_of(node) != nullptr) return TableFromQuery(node).run(runtime_, portal);
   const bool in_block = is_in_block(among_others);
   // Such a statement is a transaction of its own, even at the start of a pipeline.
   const auto run_alone = [&](std::string_view what, const auto& body) {
@@ -410,6 +415,7 @@ std::string Commands::discard(const PgQuery__DiscardStmt& statement) {
     unnamed_.reset();
     runtime_.settings.reset_all();
   }
+  if (all || statement.target == PG_QUERY__DISCARD_MODE__DISCARD_TEMP) drop_temporary_objects(runtime_);
   return "DISCARD " + enum_name(pg_query__discard_mode__descriptor, statement.target);
 }
 

@@ -41,6 +41,7 @@ Connection::Connection(Services& services, SharedStatements& statements, SlowLog
 Connection::~Connection() {
   on_close_();
   if (ReplicationSlots* slots = runtime_.services.engine.slots()) slots->end_session(id_);
+  if (runtime_.temporary_schema != 0) runtime_.services.abandoned_schemas.add(runtime_.temporary_schema);
 }
 
 // The one place where exceptions end.

@@ -51,7 +51,10 @@ class NestedStatements::Running final : public NestedStatement {
                !query.is_immutable || query.is_volatile || !query.tables.empty()) {
       runtime_.require_not_for_index();
     }
-    if (owner_.commands_.start(portal_, true)) portal_.finish();
+    const std::optional<std::string> tag = owner_.commands_.start(portal_, true);
+    if (tag && tag->starts_with("SELECT "))
+      rows_ = std::stoull(tag->substr(tag->find(' ')));  // CREATE TABLE AS.
+    if (tag) portal_.finish();
   }
 
   // Before its transaction ends.
@@ -193,7 +196,8 @@ std::shared_ptr<Prepared> NestedStatements::prepare(const NestedRequest& request
     commands_.describe(*prepared);
     if (prepared->plannable) shared_.offer(key, prepared, *script, false);
   }
-  if (request.is_stable && !NODE_IS(*prepared->node, SELECT_STMT)) throw not_stable();
+  if (request.is_stable && !(prepared->plannable && NODE_IS(*prepared->node, SELECT_STMT)))
+    throw not_stable();
   if (const std::size_t used = prepared->parameters.types.size(); used > request.values.size())
     throw SqlError(sqlstate::kUndefinedParameter, "there is no parameter ${}", used);
   return prepared;

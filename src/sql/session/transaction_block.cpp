@@ -1,4 +1,5 @@
 #include "sql/session/transaction_block.h"
+#include "sql/ddl/temporary.h"
 
 namespace tideline::sql {
 
@@ -21,6 +22,7 @@ void TransactionBlock::commit() {
   portals_.hold_or_close();
   runtime_.events.before_commit();
   runtime_.events.end_transaction();
+  if (runtime_.temporary_schema != 0 && runtime_.transaction.has_written()) apply_on_commit(runtime_);
   const bool wrote = runtime_.transaction.has_written();
   if (wrote && killed_.stop_requested()) throw terminated();
   must(runtime_.transaction.commit());

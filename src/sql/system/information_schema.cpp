@@ -76,7 +76,10 @@ Name name_of_type(TypeId type, const Catalog& catalog) {
 template <char... Kinds>
 std::vector<Relation> visible_relations(const Catalog& catalog, Environment& environment) {
   std::vector<Relation> all = relations_of_kind<Kinds...>(catalog, environment);
-  std::erase_if(all, [&](Relation r) { return !may_see(catalog, environment, r->object); });
+  std::erase_if(all, [&](Relation r) {
+    return !may_see(catalog, environment, r->object) ||
+           (is_temporary_schema(catalog, r->schema) && r->schema != environment.session().temporary_schema);
+  });
   return all;
 }
 
@@ -163,7 +166,11 @@ SystemView user_views() {
 SystemView tables() {
   return Builder<Relation>(13002, "tables", visible_relations<'r', 'v'>)
       .naming(kTable, name_of_relation)
-      .column("table_type", kVarchar, [](Relation r) { return r->kind == 'r' ? "BASE TABLE" : "VIEW"; })
+      .column("table_type", kVarchar,
+              [](Relation r, const Reader& reader) -> std::string_view {
+                if (is_temporary_schema(reader.catalog, r->schema)) return "LOCAL TEMPORARY";
+                return r->kind == 'r' ? "BASE TABLE" : "VIEW";
+              })
       .column("self_referencing_column_name", kName, Value())
       .column("reference_generation", kVarchar, Value())
       .columns({"user_defined_type_catalog", "user_defined_type_schema", "user_defined_type_name"}, kName,

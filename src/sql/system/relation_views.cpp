@@ -1,4 +1,5 @@
 // The views of tables, columns, indexes, constraints and sequences.
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/plan/view_text.h"
 #include "sql/system/partition_views.h"
 #include "sql/system/view_builder.h"
@@ -64,7 +65,13 @@ SystemView pg_class() {
       .column("relhasrules", kBool, [](Relation r) { return r->kind == 'v'; })
       .column("relnatts", kInt2, [](Relation r) { return r->attributes.size(); })
       .column("relchecks", kInt2, [](Relation r) { return r->kind == 'r' ? r->table->checks.size() : 0; })
-      .column("relpersistence", kChar, 'p')
+      .column("relpersistence", kChar,
+              [](Relation r, const Reader& reader) {
+                if (is_temporary_schema(reader.catalog, r->schema)) return 't';
+                const Table* table =
+                    r->sequence != nullptr ? reader.catalog.find_table(r->sequence->owning_table) : r->table;
+                return table != nullptr && table->persistence == Persistence::kUnlogged ? 'u' : 'p';
+              })
       .column(
           "relreplident", kChar,
           [](Relation r) { return r->kind == 'r' ? std::to_underlying(r->table->replica_identity) : 'n'; })

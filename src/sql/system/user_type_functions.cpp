@@ -47,7 +47,8 @@ Value domain_check(const Call& call) {
 Value current_schemas(const Call& call) {
   Runtime& runtime = call.environment().session();
   ArrayBuilder names;
-  for (const Oid schema : runtime.search_path(runtime.catalog(), call[0].is_true()))
+  for (const Oid schema : call[0].is_true() ? runtime.relation_path(runtime.catalog())
+                                            : runtime.search_path(runtime.catalog(), false))
     names.add(Value::bytes(schema_name(runtime.catalog(), schema)));
   return names.finish(call.arena());
 }
@@ -68,6 +69,22 @@ void add_user_type_functions(FunctionTable& table) {
   table.add(kDomainCheck, {kAnyElement, kOid}, kAnyElement, domain_check).stable().taking_nulls();
   table.add("CURRENT_SCHEMA", {}, kName, current_schema).stable();
   table.add("current_schema", {}, kName, current_schema).stable();
+  table
+      .add("pg_my_temp_schema", {}, TypeId::kOid,
+           [](const Call& call) {
+             return Value::integer(call.environment()
+                                       .session()
+                                       .schema_named(call.environment().catalog(), kTemporarySchemaAlias)
+                                       .value_or(0));
+           })
+      .stable();
+  table
+      .add("pg_is_other_temp_schema", {TypeId::kOid}, TypeId::kBool,
+           [](const Call& call) {
+             return Value::boolean(is_temporary_schema(call.environment().catalog(), call.oid(0)) &&
+                                   call.oid(0) != call.environment().session().temporary_schema);
+           })
+      .stable();
   table.add("current_schemas", {kBool}, array_of(kName), current_schemas).stable();
 }
 
