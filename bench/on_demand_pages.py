@@ -4,7 +4,9 @@
 It takes drill.py's options, and needs the program `repo_past_pages`, which is built on request.
 """
 
+import argparse
 import os
+import random
 import secrets
 import socket
 import socketserver
@@ -20,6 +22,8 @@ import rig
 import tools
 from backup import minio
 from screen import Screen
+from shards import Tideline, sql
+from workload import count
 
 ROUND_TRIP_S = 0.02
 
@@ -65,10 +69,9 @@ def megabytes_in(folder: Path) -> float:
     return sum(path.stat().st_size for path in folder.rglob("*") if path.is_file()) / 1e6
 
 
-def fetch(folder: Path, settings: dict[str, str]) -> None:
-    relay = Relay(int(settings["s3_endpoint"].rpartition(":")[2]))
+def fetch(folder: Path, settings: dict[str, str], relay: Relay) -> None:
     environment = os.environ | {
-        "AWS_ENDPOINT_URL": f"http://127.0.0.1:{relay.server_address[1]}",
+        "AWS_ENDPOINT_URL": settings["s3_endpoint"],
         "AWS_ACCESS_KEY_ID": settings["s3_access_key"],
         "AWS_SECRET_ACCESS_KEY": Path(settings["s3_secret_key_file"]).read_text(),
     }
@@ -79,6 +82,36 @@ def fetch(folder: Path, settings: dict[str, str]) -> None:
                 print(line.rstrip(), relay.take_counts(), flush=True)
         if reader.returncode != 0:
             raise RuntimeError("the pages could not be fetched")
+
+
+def sample_rows(conninfo: str, table: str, key: str) -> tuple[str, str, str | None]:
+    """The table, a query for 1,000 of its rows, and the answer."""
+    keys = ",".join(map(str, random.sample(range(1, count(conninfo, table)), 1000)))
+    query = f"SELECT * FROM {table} WHERE {key} IN ({keys}) ORDER BY {key}"
+    return table, query, sql(conninfo, query)
+
+
+def read_from_copy(
+    args: argparse.Namespace,
+    settings: dict[str, str],
+    relay: Relay,
+    samples: list[tuple[str, str, str | None]],
+) -> None:
+    args.set = [f"{key}={value}" for key, value in settings.items() if key != "repo"]
+    copy, began = Tideline(args), time.time()
+    try:
+        copy.run(
+            "cluster", "up", "--from-repo", settings["repo"], "--read-only", "--standbys", 0, *copy.settings
+        )
+        print(f"{'a read-only copy':<24} {time.time() - began:6.2f} s", relay.take_counts())
+        conninfo = copy.status()["nodes"][0]["conninfo"]
+        for table, query, answer in samples:
+            began = time.time()
+            if not answer or sql(conninfo, query) != answer:
+                raise RuntimeError(f"the copy has other {table}")
+            print(f"1,000 {table:<18} {time.time() - began:6.2f} s", relay.take_counts())
+    finally:
+        copy.down()
 
 
 def main() -> int:
@@ -99,11 +132,16 @@ def main() -> int:
             load.finish()
             while not shard.shard.archived():
                 time.sleep(0.1)
+            samples = [sample_rows(shard.primary, *of) for of in (("accounts", "id"), ("receipts", "slot"))]
         root = folder / "minio/backups/bench"
         print(f"{load.acknowledged:,} payments since the backup")
         for part in (root / "backups", root / "log", *sorted(root.glob("runs/*"))):
             print(f"{part.relative_to(root)!s:<24} {megabytes_in(part):8.1f} MB")
-        fetch(folder, dict(setting.split("=", 1) for setting in args.set))
+        named = dict(setting.split("=", 1) for setting in args.set)
+        relay = Relay(int(named["s3_endpoint"].rpartition(":")[2]))
+        named["s3_endpoint"] = f"http://127.0.0.1:{relay.server_address[1]}"
+        fetch(folder, named, relay)
+        read_from_copy(args, named, relay, samples)
     return 0
 
 

@@ -9,7 +9,6 @@ namespace tideline::repo {
 namespace {
 
 constexpr std::size_t kRequestsAtOnce = 16;
-constexpr std::uint64_t kZonesForThread = 8;  // At least, so that the threads end together.
 
 // A page on its way. It is its backup copy, or the value that its change points to, with that change on top.
 struct Draft {
@@ -58,6 +57,20 @@ Result<> finish(const Draft& draft) {
   return {};
 }
 
+// What the runs did to some slices. Fetching that slice by slice would take a request for each in every run.
+struct ZoneChanges {
+  Bytes list;
+  std::vector<std::size_t> slice_starts;
+
+  ZoneChanges(Bytes changes, PageRange zone, std::uint64_t slice_pages) : list(std::move(changes)) {
+    Decoder in(list);
+    for (std::size_t at = 0; const auto change = PageChange::decode(in); at = list.size() - in.rest().size())
+      slice_starts.resize((number_of(change->edit.page) - number_of(zone.first)) / slice_pages + 1, at);
+    slice_starts.resize(zone.count / slice_pages + 1, list.size());
+  }
+  [[nodiscard]] std::size_t memory_bytes() const { return list.size(); }
+};
+
 class FetchedPages final : public PastPages {
  public:
   FetchedPages(std::shared_ptr<Repository> repository, PastMoment moment, const PastOptions& options,
@@ -97,20 +110,19 @@ class FetchedPages final : public PastPages {
       list = TRY(cover_.changes(ranges, stop));
       return {};
     }));
-    Decoder changes(list);
-    attach(changes, drafts);
+    attach(list, drafts);
     return complete(drafts, stop);
   }
 
   Result<> fill(const Fill& fill, const std::stop_token& stop) override {
     const std::uint64_t slice_pages = backup_.slice_pages();
     const std::uint64_t slices = (page_count_ + slice_pages - 1) / slice_pages;
-    const std::vector<PageRange> zones =
-        zones_of(cover_.runs(), page_count_, memory_bytes_ / 2 / fill.threads, slice_pages,
-                 slices / (kZonesForThread * fill.threads) + 1);
+    Zones zones{zones_of(cover_.runs(), page_count_, memory_bytes_ / 16, slice_pages),
+                FetchCache(memory_bytes_ / 4)};
     PutOff put_off{std::vector<std::vector<bool>>(slices)};
-    TRY(parallel_for("fill", fill.threads, zones.size(),
-                     [&](std::size_t i) { return fill_trees(zones[i], fill, put_off, stop); }));
+    TRY(parallel_for("fill", fill.threads, slices, [&](std::size_t slice) {
+      return fill_trees(PageId{slice * slice_pages}, zones, fill, put_off, stop);
+    }));
     if (fill.on_trees_done) TRY(fill.on_trees_done());
     TRY(parallel_for("fill", fill.threads, slices, [&](std::size_t slice) {
       return fill_from_backup(PageId{slice * slice_pages}, put_off.in_backup[slice], fill, stop);
@@ -122,6 +134,10 @@ class FetchedPages final : public PastPages {
   }
 
  private:
+  struct Zones {
+    std::vector<PageRange> ranges;
+    FetchCache changes;
+  };
   // The values that the first pass of a fill has met.
   struct PutOff {
     std::vector<std::vector<bool>> in_backup;  // By slice, and then by place.
@@ -129,10 +145,9 @@ class FetchedPages final : public PastPages {
     Mutex mutex;  // For adding to the last.
   };
 
-  // Takes the changes up to the last draft's.
-  void attach(Decoder& changes, Drafts& drafts) const {
-    Decoder ahead = changes;
-    for (auto draft = drafts.begin(); auto change = PageChange::decode(ahead); changes = ahead) {
+  void attach(ByteView list, Drafts& drafts) const {
+    Decoder in(list);
+    for (auto draft = drafts.begin(); auto change = PageChange::decode(in);) {
       while (draft != drafts.end() && draft->id < change->edit.page) ++draft;
       if (draft == drafts.end()) return;
       // A run may begin before the backup, which then has that part, and whose log may be gone.
@@ -193,35 +208,45 @@ class FetchedPages final : public PastPages {
     return pages.empty() ? Result<>() : fill.take(pages);
   }
 
-  Result<> fill_trees(PageRange zone, const Fill& fill, PutOff& put_off, const std::stop_token& stop) {
-    const std::uint64_t slice_pages = backup_.slice_pages();
-    const PageId end = zone.first + zone.count;
-    std::optional<Bytes> list;
-    Decoder changes({});
-    for (PageId first = zone.first; first < end; first = first + slice_pages) {
-      std::vector<PageId> pages;
-      for (PageId id = first; id < std::min(first + slice_pages, end); id = id + 1) {
-        if (fill.is_wanted(id)) pages.push_back(id);
-      }
-      if (pages.empty()) continue;
-      if (!list) changes = Decoder(list.emplace(TRY(cover_.changes({&zone, 1}, stop))));
-      Drafts drafts = drafts_of(pages);
-      attach(changes, drafts);
-      TRY(read_backup(drafts, true, stop));
+  Result<std::shared_ptr<const ZoneChanges>> changes_in(PageRange zone, Zones& zones,
+                                                        const std::stop_token& stop) {
+    const auto fetch = [&]() -> Result<ZoneChanges> {
+      return ZoneChanges(TRY(cover_.changes({&zone, 1}, stop)), zone, backup_.slice_pages());
+    };
+    return zones.changes.get<ZoneChanges>(std::to_string(number_of(zone.first)), fetch, stop);
+  }
 
-      std::vector<bool>& in_backup = put_off.in_backup[number_of(first) / slice_pages];
-      in_backup.resize(slice_pages);
-      MutexLock lock(put_off.mutex);
-      std::erase_if(drafts, [&](const Draft& draft) {
-        in_backup[number_of(draft.id) % slice_pages] = draft.put_off;
-        const auto value = draft.is_value_alone() ? draft.value() : std::nullopt;
-        if (value) put_off.in_log.push_back(*value);
-        return draft.put_off || value;
-      });
-      lock.unlock();
-      TRY(complete(drafts, stop));
-      TRY(give(drafts, fill, stop));
+  Result<> fill_trees(PageId first, Zones& zones, const Fill& fill, PutOff& put_off,
+                      const std::stop_token& stop) {
+    const std::uint64_t slice_pages = backup_.slice_pages();
+    std::vector<PageId> pages;
+    for (PageId id = first; id < std::min(first + slice_pages, PageId{page_count_}); id = id + 1) {
+      if (fill.is_wanted(id)) pages.push_back(id);
     }
+    if (pages.empty()) return {};
+    const auto next_zone = std::ranges::upper_bound(zones.ranges, first, {}, &PageRange::first);
+    const std::size_t slice_in_zone = (number_of(first) - number_of(next_zone[-1].first)) / slice_pages;
+    const auto changes = TRY(changes_in(next_zone[-1], zones, stop));
+    Drafts drafts = drafts_of(pages);
+    attach(ByteView(changes->list).substr(changes->slice_starts[slice_in_zone]), drafts);
+    TRY(read_backup(drafts, true, stop));
+
+    std::vector<bool>& in_backup = put_off.in_backup[number_of(first) / slice_pages];
+    in_backup.resize(slice_pages);
+    MutexLock lock(put_off.mutex);
+    std::erase_if(drafts, [&](const Draft& draft) {
+      in_backup[number_of(draft.id) % slice_pages] = draft.put_off;
+      const auto value = draft.is_value_alone() ? draft.value() : std::nullopt;
+      if (value) put_off.in_log.push_back(*value);
+      return draft.put_off || value;
+    });
+    lock.unlock();
+    TRY(complete(drafts, stop));
+    TRY(give(drafts, fill, stop));
+    // So that the other threads need not all wait for it.
+    if (slice_in_zone == 0 && next_zone != zones.ranges.end() &&
+        next_zone[-1].count > fill.threads * slice_pages)
+      TRY(changes_in(*next_zone, zones, stop));
     return {};
   }
 

@@ -91,7 +91,7 @@ std::uint64_t page_count_of(const Runs& runs) {
 }
 
 std::vector<PageRange> zones_of(const Runs& runs, std::uint64_t page_count, std::uint64_t zone_bytes,
-                                std::uint64_t unit, std::uint64_t most_units) {
+                                std::uint64_t unit) {
   std::vector<std::uint32_t> marks;
   for (const auto& run : runs) marks.insert(marks.end(), run->marks.begin(), run->marks.end());
   std::ranges::sort(marks);
@@ -99,9 +99,8 @@ std::vector<PageRange> zones_of(const Runs& runs, std::uint64_t page_count, std:
   for (std::uint64_t first = 0; first < page_count; first += zones.back().count) {
     const std::size_t full =
         std::ranges::lower_bound(marks, first) - marks.begin() + zone_bytes / Run::kMarkBytes;
-    const std::uint64_t units = full < marks.size() ? (marks[full] - first) / unit : most_units;
-    zones.push_back({PageId{first},
-                     std::min(std::clamp<std::uint64_t>(units, 1, most_units) * unit, page_count - first)});
+    const std::uint64_t units = full < marks.size() ? (marks[full] - first) / unit : kMaxPageCount;
+    zones.push_back({PageId{first}, std::min(std::max<std::uint64_t>(units, 1) * unit, page_count - first)});
   }
   return zones;
 }

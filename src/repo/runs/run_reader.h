@@ -17,9 +17,8 @@ using Runs = std::vector<std::shared_ptr<const Run>>;
 [[nodiscard]] std::uint64_t page_count_of(const Runs& runs);
 
 // Cuts the pages below `page_count` into zones, of which the runs hold about `zone_bytes` each. It cuts at
-// multiples of `unit`, and after `most_units` at the latest.
+// multiples of `unit`.
 [[nodiscard]] std::vector<PageRange> zones_of(const Runs& runs, std::uint64_t page_count,
-                                              std::uint64_t zone_bytes, std::uint64_t unit = 1,
-                                              std::uint64_t most_units = kMaxPageCount);
+                                              std::uint64_t zone_bytes, std::uint64_t unit = 1);
 
 }  // namespace tideline::repo
