@@ -111,12 +111,22 @@ class Recovery:
             sql(shard.conninfo(), f"UPDATE accounts SET holder = upper(holder) WHERE id = {self.keys[1]}")
             figures["first_write_s"] = self.elapsed_s()
             with start_paying(self.args, shard.conninfo(), self.args.seconds) as payer:
-                while any(node["absent_bytes"] != 0 for node in shard.status()["nodes"]):
-                    time.sleep(0.2)
-                figures["whole_s"] = self.elapsed_s() if words else figures["first_answer_s"]
+                figures |= self.await_whole(shard) if words else {}
                 fast = [each["time"] for each in intervals_of(payer) if each["tps"] >= 0.8 * self.usual_rate]
             figures["at_80_percent_s"] = round(fast[0] - self.began, 2) if fast else None
             return figures | {"fetched_mb": self.relay.answered_bytes // 10**6}
+
+    def fill_idly(self) -> dict[str, object]:
+        with self.restored("--standbys", self.args.standbys, "--on-demand") as shard:
+            return self.await_whole(shard)
+
+    def await_whole(self, shard: Tideline) -> dict[str, object]:
+        figures: dict[str, object] = {}
+        while any(node["absent_bytes"] != 0 for node in shard.status()["nodes"]):
+            if "fill.trees_done" in (shard.dir / "n1.log").read_text():
+                figures.setdefault("trees_s", self.elapsed_s())
+            time.sleep(0.2)
+        return figures | {"whole_s": self.elapsed_s()}
 
     def read_from_copy(self) -> dict[str, object]:
         with self.restored("--read-only") as shard:
@@ -161,6 +171,7 @@ def main() -> None:
         for _ in range(args.repeats):
             print("plain    ", json.dumps(recovery.serve()), flush=True)
             print("on demand", json.dumps(recovery.serve("--on-demand")), flush=True)
+            print("unloaded ", json.dumps(recovery.fill_idly()), flush=True)
             print("read-only", json.dumps(recovery.read_from_copy()), flush=True)
         relay.shutdown()
 

@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/shard_link.h"
+#include "log/data_folder.h"
 #include "node/config/repo_settings.h"
 #include "node/config/units.h"
 #include "node/parts/settings_keeper.h"
@@ -79,6 +80,12 @@ Result<> prepare_on_demand(const std::shared_ptr<repo::Repository>& repository, 
                                    {origin_place(source), demand.read_only}, interruption());
   });
   TRY(unless_interrupted(prepared, data_dir));
+  if (const auto disk = disk_space(data_dir / data_folder::kPages);
+      disk && !demand.read_only && disk->free_bytes < plan.page_bytes) {
+    note(fmt::format(
+        "Its disk has {} free, and the pages may take {}. Make room, or it will not become whole.",
+        format_size(disk->free_bytes), format_size(plan.page_bytes)));
+  }
   note(fmt::format("Restored to {} on demand. {}", plan.target,
                    demand.read_only
                        ? "The copy takes no writes, and fetches pages as they are read."

@@ -44,6 +44,9 @@ Result<Config> config_of(const ShardLink& link, const std::string& node) {
 
 Result<std::unique_ptr<Control>> open_restored(const Config& config) {
   const auto state = Control::peek(config.data_dir);
+  if (state && state->is_read_only())
+    return fail(ErrorCode::kInvalid, "{} is a read-only copy; restore it without --read-only",
+                config.data_dir.string());
   if (state && state->shard_id.empty() && state->condition == Condition::kSound &&
       state->consistency_point > Lsn()) {
     return Control::open(config.data_dir);

@@ -104,8 +104,10 @@ void add_node_problems(std::vector<std::string>& problems, const Survey& survey,
     problems.push_back(fmt::format("{} refuses writes: {}.", name, why));
   }
   if (const std::string why = text_at(node, "fetch_error"); !why.empty()) {
-    problems.push_back(fmt::format(
-        "{} cannot fetch the pages that it lacks, so statements that need them fail: {}.", name, why));
+    problems.push_back(
+        fmt::format("{0} cannot fetch the pages that it lacks, so statements that need them fail: {1}. Mend "
+                    "that, or if another node is whole, let it lead and run: tideline resync {0}",
+                    name, why));
   }
   if (const std::string why = text_at(node, "expiry_error"); !why.empty() && !archiving_fails(primary)) {
     problems.push_back(fmt::format("Old backups are not expired: {}.", why));

@@ -1,5 +1,7 @@
 #include "pages/absent_pages.h"
 
+#include <set>
+
 #include "log/log.h"
 #include "pages/files.h"
 #include "pages/vacant.h"
@@ -12,6 +14,14 @@ namespace {
 bool overlap(const std::vector<PageId>& some, const std::vector<PageId>& others) {
   if (some.back() < others.front() || others.back() < some.front()) return false;
   return std::ranges::any_of(some, [&](PageId page) { return std::ranges::binary_search(others, page); });
+}
+
+// No range spans two files.
+void add_to(std::vector<PageRange>& ranges, PageId page) {
+  if (ranges.empty() || ranges.back().first + ranges.back().count != page ||
+      number_of(page) % PageFiles::kSegmentPages == 0)
+    ranges.push_back({page, 0});
+  ++ranges.back().count;
 }
 
 }  // namespace
@@ -51,25 +61,23 @@ AbsentPages::AbsentPages(PageFiles& files, const Origin& origin)
     : files_(files),
       position_(origin.position),
       page_count_(origin.page_count),
-      takes_space_(!origin.read_only),
       count_(page_count_),
-      present_((page_count_ + kStretchPages - 1) / kStretchPages) {}
+      present_((page_count_ + kStretchPages - 1) / kStretchPages),
+      has_space_(present_.size(), origin.read_only) {}  // A copy takes space only for what it reads.
 
 Result<bool> AbsentPages::is_absent(PageId page) const {
   return is_absent(page, TRY(files_.version_of(page)));
 }
 
-Result<bool> AbsentPages::fetch_among(std::span<const PageBuffer> pages,
-                                      std::span<const PageVersion> versions) const {
+Result<> AbsentPages::fetch(std::span<const PageBuffer> pages) const {
   std::vector<PageId> absent;
-  for (std::size_t i = 0; i < pages.size(); ++i) {
-    if (is_absent(pages[i].id, versions[i])) absent.push_back(pages[i].id);
+  for (const PageBuffer& page : pages) {
+    if (TRY(is_absent(page.id))) absent.push_back(page.id);
   }
-  if (absent.empty()) return false;
+  if (absent.empty()) return {};
   if (!fetch_) return fail(ErrorCode::kIo, "page {} has not been restored yet", number_of(absent.front()));
   sort_and_deduplicate(absent);
-  TRY(fetch_(std::move(absent)));
-  return true;
+  return fetch_(std::move(absent));
 }
 
 // No log could mend a fetched page that a crash tore, so it is synced before it gets its version. A page may
@@ -80,36 +88,55 @@ Result<> AbsentPages::store(std::span<const PageBuffer> pages) {
   std::vector<PageBuffer> vacant;
   std::vector<PageBuffer> placed;
   std::vector<PageBuffer> filled;
+  std::vector<PageRange> holes;
+  std::set<std::uint64_t> stretches;
   for (const PageBuffer& each : pages) {
     if (!TRY(is_absent(each.id))) continue;
     if (!page_is_intact(each.id, each.page) || page_position(each.page) > position_)
       return fail(ErrorCode::kIo, "the repository gave a wrong page {}", number_of(each.id));
     const bool is_hole = is_vacant(each.id, each.page);
+    stretches.insert(number_of(each.id) / kStretchPages);
+    if (is_hole) add_to(holes, each.id);
     (is_hole ? vacant : placed).push_back(each);
     if (!is_hole && page_position(each.page) != Lsn()) filled.push_back(each);
   }
-  if (takes_space_) TRY(files_.take_places(placed));
+  for (const std::uint64_t stretch : stretches) TRY(take_space(stretch));
+  for (const PageRange hole : holes) TRY(files_.punch(hole));
   TRY(files_.write_in_place(filled));
   TRY(fault_point("absent.written"));
   files_.sync_places(filled);
   TRY(fault_point("absent.synced"));
   for (const auto [id, page] : placed) TRY(files_.positions().learn(id, page_position(page)));
   for (const auto [id, page] : vacant) TRY(files_.positions().learn_hole(id, page_position(page)));
-  std::uint64_t next = 0;
-  for (const PageBuffer& each : pages) {
-    const std::uint64_t stretch = number_of(each.id) / kStretchPages;
-    if (stretch >= next && number_of(each.id) < page_count_) TRY(recount(stretch));
-    next = stretch + 1;
+  for (const std::uint64_t stretch : stretches) TRY(recount(stretch));
+  return {};
+}
+
+Result<std::vector<PageRange>> AbsentPages::absent_in(std::uint64_t stretch) const {
+  const PageId first{stretch * kStretchPages};
+  std::vector<PageVersion> versions(pages_in(stretch));
+  TRY(files_.positions().read(first, versions));
+  std::vector<PageRange> ranges;
+  for (std::size_t i = 0; i < versions.size(); ++i) {
+    if (is_absent(first + i, versions[i])) add_to(ranges, first + i);
   }
+  return ranges;
+}
+
+// Neighbours arrive at different times, and would otherwise end up all over the disk.
+Result<> AbsentPages::take_space(std::uint64_t stretch) {
+  MutexLock lock(mutex_);
+  if (has_space_[stretch]) return {};
+  lock.unlock();
+  for (const PageRange range : TRY(absent_in(stretch))) TRY(files_.take_places(range));
+  lock.lock();
+  has_space_[stretch] = true;
   return {};
 }
 
 Result<> AbsentPages::recount(std::uint64_t stretch) {
-  const PageId first{stretch * kStretchPages};
-  std::vector<PageVersion> versions(pages_in(stretch));
-  TRY(files_.positions().read(first, versions));
-  std::uint16_t present = 0;
-  for (std::size_t i = 0; i < versions.size(); ++i) present += is_absent(first + i, versions[i]) ? 0 : 1;
+  std::uint64_t present = pages_in(stretch);
+  for (const PageRange range : TRY(absent_in(stretch))) present -= range.count;
   const MutexLock lock(mutex_);
   if (present > present_[stretch]) count_ -= present - std::exchange(present_[stretch], present);
   return {};

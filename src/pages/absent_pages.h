@@ -7,6 +7,7 @@
 
 #include "log/control.h"
 #include "pages/position_file.h"
+#include "pages/source.h"
 
 namespace tideline {
 
@@ -45,9 +46,8 @@ class AbsentPages {
 
   // Before any read. Without it, reading an absent page fails.
   void fetch_with(Fetch fetch) { fetch_ = std::move(fetch); }
-  // Gives whether any of them was absent.
-  [[nodiscard]] Result<bool> fetch_among(std::span<const PageBuffer> pages,
-                                         std::span<const PageVersion> versions) const;
+  // Those of them that are absent.
+  [[nodiscard]] Result<> fetch(std::span<const PageBuffer> pages) const;
   // Stores those of the origin's sorted pages that are still absent.
   [[nodiscard]] Result<> store(std::span<const PageBuffer> pages);
 
@@ -61,12 +61,13 @@ class AbsentPages {
   [[nodiscard]] std::uint64_t pages_in(std::uint64_t stretch) const {
     return std::min(kStretchPages, page_count_ - stretch * kStretchPages);
   }
+  [[nodiscard]] Result<std::vector<PageRange>> absent_in(std::uint64_t stretch) const;
+  Result<> take_space(std::uint64_t stretch);
   Result<> recount(std::uint64_t stretch);
 
   PageFiles& files_;
   const Lsn position_;
   const std::uint64_t page_count_;
-  const bool takes_space_;  // For blank pages, which a node that writes will use.
   Fetch fetch_;
   std::atomic<std::uint64_t> count_;
 
@@ -74,6 +75,7 @@ class AbsentPages {
   CondVar turn_ended_;
   std::vector<const std::vector<PageId>*> turns_ GUARDED_BY(mutex_);
   std::vector<std::uint16_t> present_ GUARDED_BY(mutex_);  // By stretch, as far as is known.
+  std::vector<bool> has_space_ GUARDED_BY(mutex_);         // By stretch.
 };
 
 }  // namespace tideline

@@ -42,6 +42,7 @@ class BasePages {
   [[nodiscard]] Result<> read_versions(PageId first, std::span<PageVersion> versions) {
     return files_.read_versions(first, versions);
   }
+  [[nodiscard]] const AbsentPages* absent() const { return files_.absent(); }
   // Later pages were never written.
   [[nodiscard]] std::uint64_t page_count() const { return files_.page_count(); }
   // Set once pages may be out of date unnoticed.

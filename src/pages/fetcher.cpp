@@ -18,6 +18,16 @@ constexpr std::uint64_t kWellKnownPages = 32;
 Fetcher::Fetcher(AbsentPages& absent, PageOrigin& origin, std::stop_token interruption)
     : absent_(absent), origin_(origin), interruption_(std::move(interruption)) {
   absent_.fetch_with(std::bind_front(&Fetcher::fetch, this));
+  const MutexLock lock(mutex_);
+  add_thread();
+}
+
+Fetcher::~Fetcher() {
+  std::vector<Task> threads;  // Joined once the mutex is free.
+  const MutexLock lock(mutex_);
+  closing_ = true;
+  threads.swap(threads_);
+  for (const Task& thread : threads) thread.request_stop();
 }
 
 Result<> Fetcher::fetch(std::vector<PageId> pages) {
@@ -25,15 +35,18 @@ Result<> Fetcher::fetch(std::vector<PageId> pages) {
     for (std::uint64_t page = 0; page < kWellKnownPages; ++page) pages.push_back(PageId{page});
     sort_and_deduplicate(pages);
   }
-  const auto request = std::make_shared<Request>(std::move(pages));
-  {
-    const MutexLock lock(mutex_);
-    queue_.push_back(request);
-    if (idle_ < queue_.size() && threads_.size() < kMostThreads)
-      threads_.push_back(start_task("page-fetcher", std::bind_front(&Fetcher::run, this)));
-    requested_.notify_one();
-  }
-  return await(*request);
+  return await(*request_for(std::move(pages)));
+}
+
+std::shared_ptr<Fetcher::Request> Fetcher::request_for(std::vector<PageId> pages) {
+  const MutexLock lock(mutex_);
+  const auto [known, is_new] = unanswered_.try_emplace(pages);
+  if (std::shared_ptr<Request> shared = known->second.lock()) return shared;
+  if (is_new) queue_.push_back(pages);
+  auto request = std::make_shared<Request>(std::move(pages));
+  known->second = request;
+  requested_.notify_one();
+  return request;
 }
 
 Result<> Fetcher::await(const Request& request) const {
@@ -66,18 +79,27 @@ Result<> Fetcher::serve(const std::vector<PageId>& pages, const std::stop_token&
   return absent_.store(fetched);
 }
 
+void Fetcher::add_thread() {
+  ++idle_;
+  threads_.push_back(start_task("page-fetcher", std::bind_front(&Fetcher::run, this)));
+}
+
 void Fetcher::run(const std::stop_token& stop) {
   set_disk_urgency(Urgency::kMiss);
   MutexLock lock(mutex_);
-  while (true) {
-    ++idle_;
-    if (!requested_.wait(lock, stop, [this]() REQUIRES(mutex_) { return !queue_.empty(); })) return;
-    --idle_;
-    const std::shared_ptr<Request> request = queue_.front().lock();
+  while (requested_.wait(lock, stop, [this]() REQUIRES(mutex_) { return !queue_.empty(); }) && !closing_) {
+    const auto entry = unanswered_.find(queue_.front());
     queue_.pop_front();
-    lock.unlock();
-    if (request) request->outcome.keep(serve(request->pages, stop));
-    lock.lock();
+    if (const std::shared_ptr<Request> request = entry->second.lock()) {
+      // Not by a session, whose thread may have a low priority to pass on.
+      if (--idle_ == 0 && threads_.size() < kMostThreads) add_thread();
+      lock.unlock();
+      Result<> outcome = serve(request->pages, stop);
+      lock.lock();
+      ++idle_;
+      request->outcome.keep(std::move(outcome));
+    }
+    unanswered_.erase(entry);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "pages/absent_pages.h"
 #include "pages/page_origin.h"
@@ -15,6 +16,9 @@ class Fetcher {
  public:
   // Waits end once `interruption` is requested.
   Fetcher(AbsentPages& absent, PageOrigin& origin, std::stop_token interruption);
+  Fetcher(const Fetcher&) = delete;
+  Fetcher& operator=(const Fetcher&) = delete;
+  ~Fetcher();
 
  private:
   struct Request {
@@ -23,8 +27,11 @@ class Fetcher {
   };
 
   Result<> fetch(std::vector<PageId> pages);
+  // Sessions that need the same pages share one.
+  std::shared_ptr<Request> request_for(std::vector<PageId> pages);
   Result<> await(const Request& request) const;
   Result<> serve(const std::vector<PageId>& pages, const std::stop_token& stop);
+  void add_thread() REQUIRES(mutex_);
   void run(const std::stop_token& stop);
 
   AbsentPages& absent_;
@@ -33,7 +40,10 @@ class Fetcher {
 
   Mutex mutex_;
   CondVar requested_;
-  std::deque<std::weak_ptr<Request>> queue_ GUARDED_BY(mutex_);  // Their askers may give up.
+  std::deque<std::vector<PageId>> queue_ GUARDED_BY(mutex_);
+  // Their askers may give up.
+  std::map<std::vector<PageId>, std::weak_ptr<Request>> unanswered_ GUARDED_BY(mutex_);
+  bool closing_ GUARDED_BY(mutex_) = false;
   std::size_t idle_ GUARDED_BY(mutex_) = 0;
   std::vector<Task> threads_ GUARDED_BY(mutex_);
 };

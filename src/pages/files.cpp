@@ -122,12 +122,12 @@ Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::ui
 // A position is recorded after its page is written, and looked up before the page is read. It takes both the
 // zeros and the version to make a vacant page, so neither a lost write nor a stale version passes for one.
 Result<std::vector<PageVersion>> PageFiles::read_with_versions(std::span<const PageBuffer> pages) {
+  if (lacks_pages_) TRY(absent_->fetch(pages));
   const std::uint64_t limit = page_count();
   std::vector<PageVersion> versions(pages.size());
   for (std::size_t i = 0; i < pages.size(); ++i) {
     if (number_of(pages[i].id) < limit) TRY(positions_->read(pages[i].id, {&versions[i], 1}));
   }
-  if (lacks_pages_ && TRY(absent_->fetch_among(pages, versions))) return read_with_versions(pages);
   if (std::ranges::none_of(versions, &PageVersion::logged)) {
     TRY(transfer(pages, false));
   } else {

@@ -105,8 +105,8 @@ class PageFiles {
   Result<bool> punch(PageRange range);
   Result<bool> store_as_hole(std::span<const PageBuffer> run);
   Result<> refill(PageId page, std::uint64_t stretch_pages);
-  Result<> take_places(std::span<const PageBuffer> pages);
-  bool set_spare(PageId page, bool spare);  // Gives what it was.
+  Result<> take_places(PageRange range) const;  // In one file.
+  bool set_spare(PageId page, bool spare);      // Gives what it was.
   // Keeps give_back_places() from those that are logged, and gives whether any is.
   bool promise_places(std::span<const PageBuffer> pages);
   void forget_kept_promises();

@@ -9,10 +9,10 @@
 namespace tideline {
 namespace {
 
-// The reserve is for deleting data and freeing log.
-Result<> require_room(const Path& data_dir) {
+// If not all will fit, it stops while there is still room for writes.
+Result<> require_room(const Path& data_dir, std::uint64_t absent_bytes) {
   const ReservedDisk disk = TRY(tightest_disk(data_dir, LogOptions().reserve_bytes));
-  if (disk.free_bytes > disk.reserve_bytes) return {};
+  if (disk.free_bytes > disk.reserve_bytes + std::min(disk.reserve_bytes, absent_bytes)) return {};
   return fail(ErrorCode::kDiskFull, "the disk of {} has no room for the other pages", data_dir.string());
 }
 
@@ -21,7 +21,7 @@ Result<> fetch_all(const Path& data_dir, AbsentPages& absent, PageOrigin& origin
   std::atomic<Urgency> urgency = Urgency::kCatchingUp;
   const auto take = [&](std::span<const PageBuffer> pages) -> Result<> {
     TRY(fault_point("fill.batch"));
-    TRY(require_room(data_dir));
+    TRY(require_room(data_dir, absent.count() * kPageBytes));
     set_disk_urgency(urgency);
     return absent.store(pages);
   };

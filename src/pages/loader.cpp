@@ -15,6 +15,15 @@ void abandon_loading(Frame& frame) {
   futex_wake(&frame.state);
 }
 
+// Before any frame is claimed, since whoever waits for that one hears no cancel, and may hold a latch.
+Result<> fetch_unloaded(const AbsentPages& absent, std::span<const PagePin> pins) {
+  std::vector<PageBuffer> pages;
+  for (const PagePin& pin : pins) {
+    if (!pin.frame().loaded()) pages.push_back({pin.id(), nullptr});
+  }
+  return absent.fetch(pages);
+}
+
 }  // namespace
 
 Loader::Few<Frame*> Loader::unpack(const Few<Frame*>& claimed) {
@@ -44,6 +53,8 @@ Result<> Loader::read(const Few<Frame*>& claimed) {
 Result<> Loader::load(std::span<const PagePin> pins) {
   while (!std::ranges::all_of(pins, [](const PagePin& pin) { return pin.frame().loaded(); })) {
     TRY(pending_.await_inherited());
+    if (const AbsentPages* absent = base_.absent()) [[unlikely]]
+      TRY(fetch_unloaded(*absent, pins));
     Few<Frame*> claimed;
     for (const PagePin& pin : pins) {
       if (claim(pin.frame())) claimed.push_back(&pin.frame());

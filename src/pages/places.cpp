@@ -44,24 +44,16 @@ Result<> PageFiles::refill(PageId page, std::uint64_t stretch_pages) {
   const PageId first{number_of(page) / stretch_pages * stretch_pages};
   std::vector<PageVersion> versions(std::min(stretch_pages, page_count_ - number_of(first)));
   TRY(positions_->read(first, versions));
-  TRY(segment_of(first).file.allocate(number_of(first) % kSegmentPages * kPageBytes,
-                                      versions.size() * kPageBytes));
+  TRY(take_places({first, versions.size()}));
   for (std::size_t i = 0; i < versions.size(); ++i) {
     if (versions[i].logged || versions[i].hole) set_spare(first + i, true);
   }
   return {};
 }
 
-Result<> PageFiles::take_places(std::span<const PageBuffer> pages) {
-  for (std::size_t first = 0, end = 1; first < pages.size(); first = end++) {
-    while (end < pages.size() && pages[end].id == pages[end - 1].id + 1 &&
-           number_of(pages[end].id) % kSegmentPages != 0)
-      ++end;
-    const PageId start = pages[first].id;
-    TRY(segment_of(start).file.allocate(number_of(start) % kSegmentPages * kPageBytes,
-                                        (end - first) * kPageBytes));
-  }
-  return {};
+Result<> PageFiles::take_places(PageRange range) const {
+  return segment_of(range.first)
+      .file.allocate(number_of(range.first) % kSegmentPages * kPageBytes, range.count * kPageBytes);
 }
 
 Result<> PageFiles::take_room(PageId page) {

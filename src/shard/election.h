@@ -41,6 +41,7 @@ struct NodeReport {
   bool knows_archive = false;       // Log was archived, though after a restart it does not know how much.
   bool short_of_room = false;       // As primary it would refuse writes.
   bool lacks_pages = false;         // It was restored on demand, and is not whole yet.
+  bool has_origin = false;          // It knows of a pin that is yet to be released.
   Names withdrawn;                  // It leads, and no longer hands over to these.
   LogNeeds needs;                   // As far as it has heard.
   bool starved = false;             // It leads, and no standby saves its writes.

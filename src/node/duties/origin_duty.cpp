@@ -8,21 +8,24 @@ namespace {
 constexpr Duration kLookGap = 1s;
 constexpr Duration kRetryGap = 30s;
 
-// An empty member may be about to take the origin on.
-bool others_are_whole(Links& links, const std::stop_token& stop) {
+// Those of all the other members, if each is whole. An empty one may be about to take the origin on.
+std::optional<std::vector<NodeReport>> reports_if_whole(Links& links, const std::stop_token& stop) {
   const Result<ShardRecord> record = links.records.refresh(stop);
-  if (!record || !links.is_member(*record)) return false;
-  const Canvass answers =
-      links.peers->canvass(record->members, {.patience = links.config.failover_timeout}, stop);
-  return answers.reports.size() + 1 == record->members.size() &&
-         std::ranges::none_of(answers.reports, [](const NodeReport& other) {
-           return other.lacks_pages || other.end == Lsn();
-         });
+  if (!record || !links.is_member(*record)) return std::nullopt;
+  std::vector<NodeReport> reports =
+      links.peers->canvass(record->members, {.patience = links.config.failover_timeout}, stop).reports;
+  const auto is_whole = [](const NodeReport& other) { return !other.lacks_pages && other.end != Lsn(); };
+  if (reports.size() + 1 < record->members.size() || !std::ranges::all_of(reports, is_whole))
+    return std::nullopt;
+  return reports;
 }
 
-Result<> let_go(Storage& storage, const Origin& origin, const std::stop_token& stop) {
-  TRY(storage.origin().release_pin(origin, stop));
-  report_info("fill.released", "every member is whole, so expiry may take the backup that they came from");
+Result<> let_go(Storage& storage, const Origin& origin, Reports others, const std::stop_token& stop) {
+  const Result<> released = storage.origin().release_pin(origin, stop);
+  // Otherwise another has done it, and that repository may be gone by now.
+  if (std::ranges::all_of(others, &NodeReport::has_origin)) TRY(released);
+  if (released)
+    report_info("fill.released", "every member is whole, so expiry may take the backup that they came from");
   return storage.control().update([](ControlState& state) { state.origin.reset(); });
 }
 
@@ -39,9 +42,9 @@ Task start_origin_duty(Storage& storage, Links& links) {
       if (state.is_read_only() || (!state.origin && state.page_count > 0)) return;
       if (!state.origin || state.lacks_pages() || !links.joined) continue;
       storage.origin().close();
-      const bool are_whole = others_are_whole(links, stop);
-      if (!std::exchange(were_whole, are_whole) || !are_whole) continue;
-      if (const Result<> released = let_go(storage, *state.origin, stop); !released) {
+      const auto others = reports_if_whole(links, stop);
+      if (!std::exchange(were_whole, others.has_value()) || !others) continue;
+      if (const Result<> released = let_go(storage, *state.origin, *others, stop); !released) {
         report_warning("fill.not_released", "{}", released.error().message);
         sleep_for(kRetryGap, stop);
       }

@@ -113,7 +113,9 @@ void Storage::describe_locked(NodeReport& report) {
   report.archived = archived();
   report.knows_archive = archive_marked_;
   report.needs = needs_;
-  report.lacks_pages = control_->state().lacks_pages();
+  const std::optional<Origin> origin = control_->state().origin;
+  report.has_origin = origin.has_value();
+  report.lacks_pages = origin && origin->page_count > 0;
   if (frozen_) {
     report.history = frozen_->history;
     report.end = frozen_->end;

@@ -81,7 +81,8 @@ Bytes encode(const NodeReport& report) {
   out_later.put(report.inheritance.timeline)
       .put(static_cast<std::uint8_t>(report.inheritance.lineage.size()));
   for (const Incarnation each : report.inheritance.lineage) out_later.put(each);
-  out_later.put(static_cast<std::uint8_t>(report.lacks_pages));
+  out_later.put(static_cast<std::uint8_t>(report.lacks_pages))
+      .put(static_cast<std::uint8_t>(report.has_origin));
   out.put_sized(later);
   return bytes;
 }
@@ -120,6 +121,7 @@ Result<NodeReport> decode_report(ByteView bytes) {
   for (auto left = later.get<std::uint8_t>(); left > 0 && later.ok(); --left)
     report.inheritance.lineage.push_back(later.get<Incarnation>());
   report.lacks_pages = later.get<std::uint8_t>() != 0;
+  report.has_origin = later.get<std::uint8_t>() != 0;
   TRY(finish(in));
   return report;
 }

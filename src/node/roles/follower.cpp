@@ -82,15 +82,16 @@ class Follower {
   // Gives whether it did, and so must connect anew.
   Result<bool> share_origin() {
     const RepairFacts known = facts();
-    if (!primary_lacks_pages_ || known.log_end != Lsn() || known.state.condition != Condition::kSound ||
+    if (!primary_has_origin_ || known.log_end != Lsn() || known.state.condition != Condition::kSound ||
         known.resync != ResyncCause::kNone)
       return false;
     TRY(while_preparing([&]() -> Result<> {
-      const std::optional<Origin> origin = TRY(ask_for_origin(storage_, links_, leader_, turn_.stop));
-      if (!origin) return {};
+      const Origin origin = TRY(ask_for_origin(storage_, links_, leader_, turn_.stop));
+      if (origin.page_count == 0)
+        return storage_.control().update([&](ControlState& state) { state.origin = origin; });
       disconnect();
       service_.close_instance(NodeState::kCatchingUp, "restoring on demand, like its primary");
-      return take_on_origin(storage_, *origin, primary_);
+      return take_on_origin(storage_, origin, primary_);
     }));
     return receiver_ == nullptr;
   }
@@ -181,7 +182,7 @@ class Follower {
     if (!leader.needs.empty()) storage_.set_needs(leader.needs);
     standing_.led_under(leader.record_generation);
     primary_in_doubt_ = leader.monitor_broken;
-    primary_lacks_pages_ = leader.lacks_pages;
+    primary_has_origin_ = leader.has_origin;
   }
 
   RepairFacts facts() const {
@@ -512,7 +513,7 @@ class Follower {
   std::atomic<bool> primary_in_doubt_ = false;
   bool cache_is_cold_ = service_.instance() == nullptr;  // A warm one is worth more than a copy saves.
   bool primary_is_damaged_ = false;  // It had no sound copy of a page that the last repair asked for.
-  bool primary_lacks_pages_ = false;
+  bool primary_has_origin_ = false;
   std::optional<RepairPlan> by_pages_;
   role::Parted parting_;
   std::optional<Error> lost_;  // Why the last stream ended.

@@ -122,7 +122,12 @@ Result<> Leader::run(const std::string& why, Order* order) {
   serve_copies(standing_, links_, service_);
   if (instance.backups() != nullptr) {
     settings_ = std::make_unique<SettingsKeeper::Lead>(links_, log.history());
-    const repo::Scheduler::Policy policy{[this] { return schedule_options(links_.settings.current()); },
+    // A backup would fetch absent pages in its own order, ahead of the trees.
+    const auto schedule = [this] {
+      return storage_.control().state().lacks_pages() ? repo::ScheduleOptions()
+                                                      : schedule_options(links_.settings.current());
+    };
+    const repo::Scheduler::Policy policy{schedule,
                                          std::bind_front(&SettingsKeeper::Lead::retention, settings_.get())};
     scheduler_ =
         repo::Scheduler::start(links_.repo.repository(), *instance.backups(), policy,

@@ -261,6 +261,7 @@ Result<> join_shard(Storage& storage, Standing& standing, Links& links, const Re
     TRY(storage.control().update([&](ControlState& state) {
       state.shard_id = shard_id;
       if (seeds_clone) state.condition = Condition::kResyncing;  // Its free pages are blank (I1).
+      if (seeds_clone && state.is_read_only()) state.origin.reset();
     }));
   }
   return links.join(shard_id, standing.self().incarnation);

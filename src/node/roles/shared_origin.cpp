@@ -17,21 +17,22 @@ Bytes offer_origin(const Storage& storage) {
   return answer;
 }
 
-Result<std::optional<Origin>> ask_for_origin(Storage& storage, Links& links, const Member& primary,
-                                             const std::stop_token& stop) {
+Result<Origin> ask_for_origin(Storage& storage, Links& links, const Member& primary,
+                              const std::stop_token& stop) {
   const Bytes answer = TRY(links.peers->call(primary, Request::kOrigin, {}, now() + kPatience, stop));
   Decoder in(answer);
   Origin origin = Origin::decode(in);
   if (!in.finished() || origin.page_count > kMaxPageCount)
     return fail(ErrorCode::kUnavailable, "{} sent a malformed origin", primary.name);
-  if (origin.page_count == 0) return std::nullopt;
+  if (origin.page_count == 0) return origin;
   const Result<> reached = storage.origin().check(origin, TimeLimit(kPatience, stop).token());
   // A clone of a read-only copy would take writes.
   if (reached || origin.read_only) return origin;
   if (stop.stop_requested()) return fail(reached.error());
   report_warning("fill.unreachable", "it copies the pages from the other nodes, since {}",
                  reached.error().message);
-  return std::nullopt;
+  origin.page_count = 0;
+  return origin;
 }
 
 Result<> take_on_origin(Storage& storage, const Origin& origin, const PrimaryFacts& primary) {

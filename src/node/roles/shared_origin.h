@@ -11,10 +11,10 @@ namespace tideline {
 // The answer to Request::kOrigin.
 [[nodiscard]] Bytes offer_origin(const Storage& storage);
 
-// Empty if the primary is whole by now, or this node cannot reach its origin and must clone.
-[[nodiscard]] Result<std::optional<Origin>> ask_for_origin(Storage& storage, Links& links,
-                                                           const Member& primary,
-                                                           const std::stop_token& stop);
+// It has no pages if this node must clone, since the primary is whole or the origin out of reach. The node
+// keeps it all the same, as it may be the last one left to release the pin.
+[[nodiscard]] Result<Origin> ask_for_origin(Storage& storage, Links& links, const Member& primary,
+                                            const std::stop_token& stop);
 // For an empty folder, with the cache closed. After a crash its log is still empty, or it has the origin.
 [[nodiscard]] Result<> take_on_origin(Storage& storage, const Origin& origin, const PrimaryFacts& primary);
 
