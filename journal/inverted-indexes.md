@@ -54,10 +54,11 @@ The worst other gap was `@@` on every row, at first 557 against 84. The path was
 - A stored composite keeps the names and types of its fields, as any row value does. That wastes room, but needs no catalog to read,
   also in the stream of changes. It is right only because attributes cannot be altered, so a table's row cannot be a column.
 - `ctid` could have been the row's key alone. But `DELETE ... WHERE ctid IN (SELECT ctid ... WHERE done)` relies on it to pass over a row that has changed
-  meanwhile, so it is the key and a checksum of the values. It is an expression of columns, which left the planner as it was. The price is that no index serves it.
+  meanwhile, so it is the key and a checksum of the values. It is an expression of columns, with a hidden one for the row number of a table without a key. The price is that no index serves it.
 
 ## Wrong guesses
 
 - A new generated column was first filled by putting each source column's own filling into its expression. With a new `serial` in the same
   statement, that drew from the sequence twice. It now reads the new row.
 - `xmax` first worked inside a subquery of `RETURNING` too, and gave the first row's answer for all: the subquery did not know that it depended on the row. It is refused there.
+- Keeping the last parsed path took one more kind of `task_local`, and a node stopped in an unrelated statement: a process had room for sixteen kinds, counted as they were first used. The list now grows.

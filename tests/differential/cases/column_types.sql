@@ -108,4 +108,10 @@ INSERT INTO child VALUES ('{"a": 1.5}', '{2}')
 UPDATE keyed SET a = a || 2
 SELECT * FROM keyed JOIN child USING (j, a)
 DELETE FROM keyed
+INSERT INTO child SELECT c.* FROM child c, generate_series(1, 20); INSERT INTO child VALUES (NULL, NULL), (NULL, NULL)
+SELECT count(*), count(DISTINCT a.ctid), count(b.ctid) FROM child a LEFT JOIN child b ON a.ctid = b.ctid AND b.j IS NULL
+WITH batch AS (SELECT ctid FROM child WHERE j IS NOT NULL LIMIT 12 FOR UPDATE) UPDATE child c SET j = NULL FROM batch WHERE c.ctid = batch.ctid
+DELETE FROM child c WHERE EXISTS (SELECT FROM child o WHERE o.j = c.j AND o.ctid < c.ctid)
+DELETE FROM child WHERE ctid NOT IN (SELECT min(ctid) FROM child GROUP BY j, a)
+SELECT *, c FROM child c ORDER BY 1, 2
 DROP VIEW v; DROP TABLE t, child, keyed; DROP TYPE leg, stream, mood, few; RESET search_path; DROP SCHEMA column_types
