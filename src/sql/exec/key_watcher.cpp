@@ -48,10 +48,12 @@ class KeyWatcher final : public RowListener {
 
 KeyWatcher::KeyWatcher(const Execution& execution, const Table& table)
     : execution_(execution), table_(table) {
-  // So all partitions share one Reference.
+  // All partitions share one Reference, unless SET CONSTRAINTS or an error would show it.
   for (const ForeignKey& key : table.foreign_keys) {
     const auto [declarer, declared] = origin_of(*execution.catalog, table, key);
-    as_child_.push_back({declared, declarer->oid, key.columns});
+    const bool is_told_apart = key.deferrable || key.name != declared->name;
+    as_child_.push_back(is_told_apart ? Watch{&key, table.oid, key.columns}
+                                      : Watch{declared, declarer->oid, key.columns});
   }
   for (const Table* parent : lineage_of(*execution.catalog, table)) {
     for (const Oid oid : parent->children) {

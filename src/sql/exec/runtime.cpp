@@ -311,8 +311,11 @@ const Sequence& Runtime::open_sequence(Oid oid, Privileges any_of) {
     throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", *name);
   }
   // Whoever may insert into a table may draw from its identity columns.
-  const bool through_table = sequence->for_identity && any_of == kToDraw &&
-                             may(latest, *latest.find_table(sequence->owning_table), privilege::kInsert);
+  const auto may_insert = [&](const Table* table) { return may(latest, *table, privilege::kInsert); };
+  const Table* owner =
+      sequence->for_identity && any_of == kToDraw ? latest.find_table(sequence->owning_table) : nullptr;
+  const bool through_table =
+      owner != nullptr && (may_insert(owner) || std::ranges::any_of(tree_of(latest, *owner), may_insert));
   if (!through_table && !may(latest, *sequence, any_of)) {
     throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for sequence {}", sequence->name);
   }

@@ -95,6 +95,7 @@ void TableScan::open() {
   }
   cursor_.reset();
   if (!pruner_) return open_table();
+  if (search_) search_->close();  // There may be no leaf to open it for.
   later_leaves_ = pruner_->select(path_.table);
   open_next_leaf();
 }
