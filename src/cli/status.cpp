@@ -125,8 +125,10 @@ void add_repository(Json& report, const Config& config, const NodeView* primary)
     }
     return;
   }
-  for (const Concern& concern : concerns_about(*seen, config, wall_now()))
-    report["problems"].push_back(concern.text);
+  if (told("read_only") != true) {  // A copy has nothing to lose.
+    for (const Concern& concern : concerns_about(*seen, config, wall_now()))
+      report["problems"].push_back(concern.text);
+  }
   if (const auto& last = seen->verification) {
     report["verification"] = {{"time", format_time(last->time)},
                               {"passed", last->passed},

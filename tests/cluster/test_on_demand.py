@@ -60,6 +60,14 @@ def test_a_read_only_copy_fetches_what_is_read_and_outlasts_its_repository(origi
     assert copy.sql(one_row) == [(640,)]
     assert eventually("n1 answers", lambda: absent_bytes(copy)[0]) > 10**7
     assert not list(repo.glob("pins/*"))
+    eventually(
+        "a copy needs no standby or backup",
+        lambda: (
+            not any(
+                "tideline node add" in each or "backup create" in each for each in copy.status()["problems"]
+            )
+        ),
+    )
     for write in (
         "DELETE FROM accounts",
         "CREATE TABLE other ()",

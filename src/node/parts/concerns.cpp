@@ -139,7 +139,7 @@ std::vector<Concern> concerns_about(const repo::Inspection& repository, const Co
 
 std::vector<Concern> concerns_about(const NodeStatus& status, const Config& config, WallTime time) {
   std::vector<Concern> concerns;
-  if (status.repository) concerns = concerns_about(*status.repository, config, time);
+  if (status.repository && !status.read_only) concerns = concerns_about(*status.repository, config, time);
   const auto schedule = [](const Config& of) {
     return std::tuple(of.backup_interval, of.backup_full_every, of.backup_keep, of.backup_max_rate);
   };
@@ -148,7 +148,7 @@ std::vector<Concern> concerns_about(const NodeStatus& status, const Config& conf
                         "Backups have settings, but none is taken without backup_at. Run: tideline settings "
                         "set backup_at=HH:MM"});
   }
-  if (status.state == NodeState::kPrimary && status.record) {
+  if (status.state == NodeState::kPrimary && status.record && !status.read_only) {
     if (std::string weakness = weakness_of_copies(*status.record); !weakness.empty())
       concerns.push_back({kSingleCopy, std::move(weakness)});
   }
