@@ -22,6 +22,8 @@ of a crowded machine, with all files in memory. So processors set these times, a
 
 At this size, a plain restore reaches full speed sooner. Payments and the filler compete for the same cores, and each page that a payment fetches costs a request to every run.
 
+Five nodes ran once, with 0.5 GB and 2,000 payments a second. They saved a write after 2.4 s, had 80% of that rate after 4.7 s, and were whole after 8.0 s, having fetched 2.9 GB. A plain restore and four clones took 4.4 s.
+
 A read-only copy answered after 2.0 to 2.4 s and 118 MB, by estimate mostly the log past the last run, which the command and the node each read. With another end of the log that was 39 MB.
 1,000 random rows took 48 MB more, and 29 to 34 s, since one statement looks its keys up one after another.
 
@@ -48,6 +50,11 @@ A whole node tests one flag when it reads, writes or allocates a page in its fil
 - **The nodes that fetched would release the pin.** In one simulated run of 178, all three lost their disks before they were whole together. A clone now learns of the pin too.
 - **A frame's load was the place to wait.** A second session waits for that frame without hearing a cancel, so with a hung repository each would have waited out those before it. Pages are now fetched before a frame is claimed.
 - **A standby could treat a failed merge as before.** It closed its cache and reconnected many times a second while the origin was away. Its replay now waits.
+
+## How it was tested
+
+The simulator runs its usual acts on a shard whose fillers are held back, with faults of the origin besides. 308 seeds passed. With the sync before a fetched page's version taken out,
+20 seeds still passed: that takes a power cut soon after a fetch that fell within a checkpoint's syncs. So that rule rests on its argument.
 
 ## What is left
 
