@@ -107,7 +107,7 @@ TEST_F(QueryTest, AcceptsSyntaxThatIsNewerThanItsGrammar) {
 
 TEST_F(QueryTest, RefusesWhatItLacksByName) {
   for (const auto& [text, name] : std::initializer_list<std::pair<std::string_view, std::string_view>>{
-           {"SELECT * FROM accounts FULL JOIN transfers USING (id)", "FULL JOIN"},
+           {"SELECT * FROM (accounts JOIN transfers USING (id)) j", "an alias for a join"},
            {"EXPLAIN SELECT * INTO other FROM accounts", "SELECT INTO"},
            {"CREATE VIEW v AS SELECT 1 WITH CHECK OPTION", "WITH CHECK OPTION"},
            {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "PARTITION BY"},

@@ -180,6 +180,10 @@ bool Lookup::next() {
 void Lookup::close() noexcept {
   if (plan_.probe) plan_.probe->close();
   plan_.all->close();
+  forget();
+}
+
+void Lookup::forget() noexcept {
   if (building_) store_.reset();
   probes_ = 0;
   probing_time_ = building_time_ = {};

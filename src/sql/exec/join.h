@@ -29,6 +29,8 @@ class Lookup final : public Operator {
   void open() override;
   bool next() override;
   void close() noexcept override;
+  // The next open() reads `all` anew.
+  void forget() noexcept;
   [[nodiscard]] OperatorPtr copy(Copying& copying) const override;
   void visit_inputs(const Visitor& visit) const override {
     if (plan_.probe) visit(*plan_.probe);

@@ -23,7 +23,7 @@ class RunningAggregate : public Operator {
   bool next() override {
     if (!input().next()) return false;
     accumulate_row();
-    put_result();
+    slots()[window_.slot] = result();
     return true;
   }
 
@@ -36,6 +36,8 @@ class RunningAggregate : public Operator {
     append_keys(slots(), std::span(window_.keys).first(window_.partition_keys), partition_);
     if (partition_ != previous_partition_) accumulator_->reset();
     arena_.reset();
+    const ExprPtr& filter = window_.aggregate->filter;
+    if (filter && !slots().evaluate(*filter).is_true()) return;
     arguments_.clear();
     for (const ExprPtr& argument : window_.aggregate->args)
       arguments_.push_back(slots().evaluate(*argument, arena_));
@@ -43,7 +45,7 @@ class RunningAggregate : public Operator {
     execution().charge_buffer(charged_, accumulator_->outside_bytes());
   }
 
-  void put_result() { slots()[window_.slot] = accumulator_->result(arena_); }
+  Value result() { return accumulator_->result(arena_); }
 
  private:
   Window window_;
@@ -73,11 +75,13 @@ class BufferedAggregate final : public RunningAggregate {
     tick();
     while (!rows_.next()) {
       if (!has_row_ahead_) return false;
-      // A second frame means keys, and so a sort below, which fills every slot anew for each row.
+      // A second frame means keys, and so a sort below. It, and any window between, fill their slots anew for
+      // each row.
       slots().restore(kept_, row_ahead_);
       gather_frame();
     }
     slots().restore(kept_, rows_.record().payload);
+    slots()[window().slot] = result_;
     return true;
   }
 
@@ -108,7 +112,7 @@ class BufferedAggregate final : public RunningAggregate {
       rows_.add(bytes_of(std::byteswap(number)), row_ahead_);
     }
     rows_.finish();
-    put_result();
+    result_ = result();
   }
 
   SlotList kept_;
@@ -117,6 +121,7 @@ class BufferedAggregate final : public RunningAggregate {
   Bytes row_ahead_;
   Bytes key_ahead_;
   Bytes frame_key_;
+  Value result_;
 };
 
 }  // namespace

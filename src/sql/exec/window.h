@@ -13,8 +13,11 @@ struct Window {
     enum class Kind : std::uint8_t { kUnbounded, kPeers, kPreceding, kFollowing };
 
     Kind kind = Kind::kUnbounded;
-    ExprPtr offset;  // In rows; null for the current one.
+    ExprPtr offset;  // Null for the current row.
+    ExprPtr limit;   // For RANGE: the `measure` at this end, from a row's key and the offset as two columns.
   };
+  enum class Unit : std::uint8_t { kRows, kGroups, kRange };  // Of offsets.
+  enum class Exclusion : std::uint8_t { kNone, kCurrentRow, kGroup, kTies };
 
   Slot slot = 0;
   std::vector<SortKey> keys;
@@ -23,6 +26,9 @@ struct Window {
   FrameEnd end = FrameEnd::kThisRow;
   Bound start;
   Bound finish;
+  Unit unit = Unit::kRows;
+  Exclusion exclusion = Exclusion::kNone;
+  ExprPtr measure;  // If a bound has a `limit`: the last key, as a column, in the type of that.
 };
 
 // Only the slots in `kept` are sure to survive it.

@@ -160,6 +160,20 @@ ExprPtr NodeBinder::built_in_call(const PgQuery__FuncCall& node, std::span<const
   return result;
 }
 
+ExprPtr NodeBinder::grouping(const PgQuery__GroupingFunc& node) {
+  static const Function function{.name = kGroupingCall, .parameters = {kAnyType}, .result = kInt4};
+  constexpr std::size_t kMostBits = 31;
+  if (node.n_args > kMostBits)
+    throw SqlError("54023", "GROUPING must have fewer than {} arguments", kMostBits + 1);
+  PgQuery__FuncCall plain = PG_QUERY__FUNC_CALL__INIT;
+  plain.location = node.location;
+  return aggregate(plain, {.kind = ExprKind::kAggregate,
+                           .type = kInt4,
+                           .location = node.location,
+                           .args = bind_all(NODES(node, args)),
+                           .function = &function});
+}
+
 ExprPtr NodeBinder::aggregate(const PgQuery__FuncCall& node, Expr call) {
   if (call.args.empty() && node.agg_star == 0) {
     throw SqlError(sqlstate::kWrongObjectType,

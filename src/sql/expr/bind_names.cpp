@@ -105,6 +105,8 @@ Heading heading_of(const PgQuery__Node& node) {
     }
     case PG_QUERY__NODE__NODE_ROW_EXPR:
       return {"row", true};
+    case PG_QUERY__NODE__NODE_GROUPING_FUNC:
+      return {"grouping", true};
     case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
       return heading_of(*node.collate_clause->arg);
     case PG_QUERY__NODE__NODE_A_EXPR:

@@ -144,6 +144,8 @@ ExprPtr NodeBinder::bind(const PgQuery__Node& node) {
       return operation(*node.a_expr);
     case PG_QUERY__NODE__NODE_FUNC_CALL:
       return call(*node.func_call);
+    case PG_QUERY__NODE__NODE_GROUPING_FUNC:
+      return grouping(*node.grouping_func);
     case PG_QUERY__NODE__NODE_TYPE_CAST:
       return cast(*node.type_cast);
     case PG_QUERY__NODE__NODE_BOOL_EXPR:

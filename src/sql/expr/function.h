@@ -43,12 +43,14 @@ inline constexpr std::string_view kRowAsJson = "ROW";
 inline constexpr std::string_view kRowsAsJson = "ROW_agg";
 // An array, its first and its last subscript, and whether each of those was written.
 inline constexpr std::string_view kArraySlice = "SLICE";
+// A kAggregate without an accumulator, which the planner replaces.
+inline constexpr std::string_view kGroupingCall = "GROUPING";
 
 // PostgreSQL's extensions whose functions are built in here.
 inline constexpr std::string_view kPgcrypto = "pgcrypto";
 inline constexpr std::string_view kUuidOssp = "uuid-ossp";
 [[nodiscard]] constexpr bool is_built_in_extension(std::string_view name) {
-  return name == kPgcrypto || name == kUuidOssp;
+  return name == kPgcrypto || name == kUuidOssp || name == "pg_stat_statements";
 }
 
 // The evaluated arguments of one call, and its surroundings.

@@ -54,6 +54,7 @@ class NodeBinder {
   // `bound` has the arguments as they are written, if they have been bound already.
   ExprPtr built_in_call(const PgQuery__FuncCall& node, std::span<const ExprPtr> bound);
   ExprPtr aggregate(const PgQuery__FuncCall& node, Expr call);
+  ExprPtr grouping(const PgQuery__GroupingFunc& node);
   std::vector<ExprPtr> arguments(const PgQuery__FuncCall& node, std::string_view name,
                                  std::span<const ExprPtr> bound);
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/plan/full_join.h"
 #include "sql/plan/function_scan.h"
 #include "sql/plan/view_recorder.h"
 #include "sql/plan/view_text.h"
@@ -195,34 +196,47 @@ class FromBinder {
   }
 
   Names bind_join(const PgQuery__JoinExpr& join, const Names& preceding, JoinGroup& group) {
-    if (join.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL) throw unsupported("FULL JOIN");
     if (join.alias != nullptr || join.join_using_alias != nullptr) throw unsupported("an alias for a join");
     const bool right_join = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
+    const bool full_join = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL;
     JoinGroup kept;
     JoinGroup other;
     Names left = bind(*join.larg, preceding, kept);
     Names lateral = preceding;
-    if (!right_join) lateral.add(left);
+    if (!right_join && !full_join) lateral.add(left);
     Names right = bind(*join.rarg, lateral, other);
     if (right_join) std::swap(kept, other);
 
     Names names;
+    FullJoinParts full;
+    std::vector<ExprPtr>& conditions = full_join ? full.conditions : other.conditions;
     for (const std::string& name :
          join.is_natural != 0 ? common_names(left, right) : strings_of(NODES(join, using_clause))) {
       const VisibleColumn from_left = take_column(left, name, "left");
       const VisibleColumn from_right = take_column(right, name, "right");
       std::array sides{scope_.reference(from_left), scope_.reference(from_right)};
-      other.conditions.push_back(scope_.binder.bind_operator("=", sides[0], sides[1]));
-      scope_.record_enum_operands(*other.conditions.back());
+      conditions.push_back(scope_.binder.bind_operator("=", sides[0], sides[1]));
+      scope_.record_enum_operands(*conditions.back());
       VisibleColumn& merged = names.columns.emplace_back(right_join ? from_right : from_left);
       merged.merged = scope_.binder.unify(sides, "JOIN/USING");
+      if (!full_join) continue;
+      full.merged.push_back(
+          finish({.kind = ExprKind::kCoalesce, .type = *merged.merged, .args = {sides[0], sides[1]}}));
+      full.columns.push_back(
+          {.name = name, .type = *merged.merged, .domain = scope_.domain_of(*full.merged.back())});
     }
     names.add(left);
     names.add(right);
     scope_.names = names;
-    scope_.bind_condition(join.quals, {"JOIN/ON"}, other.conditions);
+    scope_.bind_condition(join.quals, {"JOIN/ON"}, conditions);
 
-    if (join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER) {
+    if (full_join) {
+      make_nullable(kept.relations() | other.relations());
+      full.left = std::exchange(kept, {});
+      full.right = std::move(other);
+      Relation* whole = kept.items.emplace_back(add_full_join(scope_, std::move(full))).relation;
+      for (std::size_t i = 0; i < whole->columns.size(); ++i) names.columns[i] = {whole, i, {}};
+    } else if (join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER) {
       merge(kept, std::move(other));
     } else {
       kept.items.push_back(optional_item(std::move(other), kept.relations()));
@@ -234,12 +248,16 @@ class FromBinder {
   JoinGroup::Item optional_item(JoinGroup side, RelationSet after) {
     const RelationSet relations = side.relations();
     for (const JoinGroup::Item& item : side.items) after |= item.after & ~relations;
+    make_nullable(relations);
+    return {nullptr, std::make_shared<JoinGroup>(std::move(side)), relations, after};
+  }
+
+  void make_nullable(RelationSet relations) {
     for (Relation& relation : scope_.relations) {
       relation.nullable = relation.nullable || (relation.bit & relations) != 0;
       if (relation.nullable && relation.is_working_table)
         throw SqlError(kInvalidRecursion, "recursive reference must not appear within an outer join");
     }
-    return {nullptr, std::make_shared<JoinGroup>(std::move(side)), relations, after};
   }
 
   QueryScope& scope_;
@@ -258,6 +276,7 @@ void JoinGroup::for_each_condition(const std::function<void(const ExprPtr&)>& vi
   std::ranges::for_each(conditions, visit);
   for (const Item& item : items) {
     if (item.optional_side) item.optional_side->for_each_condition(visit);
+    std::ranges::for_each(item.inner_expressions, visit);
   }
 }
 

@@ -11,7 +11,8 @@ struct JoinGroup {
     Relation* relation = nullptr;
     std::shared_ptr<JoinGroup> optional_side;  // Its conditions include the join's ON.
     RelationSet relations = 0;
-    RelationSet after = 0;  // These must be joined first.
+    RelationSet after = 0;                   // These must be joined first.
+    std::vector<ExprPtr> inner_expressions;  // All that a full join evaluates.
   };
 
   void add(Relation& relation) {

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 
+#include "sql/exec/expansion.h"
 #include "sql/exec/gather.h"
+#include "sql/expr/function.h"
 #include "sql/plan/explained.h"
 #include "sql/plan/view_recorder.h"
+#include "sql/types/array.h"
 
 namespace tideline::sql {
 namespace {
@@ -18,7 +21,8 @@ std::vector<Assignment> folded(const QueryScope& scope, std::vector<Assignment> 
 
 }  // namespace
 
-Grouping::Grouping(QueryScope& scope, std::span<const ExprPtr> keys) : scope_(scope) {
+Grouping::Grouping(QueryScope& scope, std::span<const ExprPtr> keys, std::vector<GroupingSet> sets)
+    : scope_(scope), sets_(std::move(sets)) {
   for (const ExprPtr& key : keys) {
     require_comparable(key->type.id, "equality");
     if (std::ranges::any_of(keys_, [&](const Assignment& other) { return same_expr(*other.value, *key); }))
@@ -27,6 +31,9 @@ Grouping::Grouping(QueryScope& scope, std::span<const ExprPtr> keys) : scope_(sc
     keys_.push_back({is_plain_column(*key) ? key->index : scope.add_slot(key), key});
   }
   written_keys_ = keys_.size();
+  if (sets_.empty()) return;
+  std::ranges::stable_partition(sets_, [](const GroupingSet& set) { return !set.empty(); });
+  set_number_ = scope.slots().add();
 }
 
 ExprPtr Grouping::translate(const ExprPtr& expr) {
@@ -34,11 +41,15 @@ ExprPtr Grouping::translate(const ExprPtr& expr) {
 }
 
 ExprPtr Grouping::replace(const ExprPtr& node) {
-  if (node->kind == ExprKind::kConstant || node->kind == ExprKind::kParameter) return node;
+  // Such a key is NULL where a set leaves it out, but an equal value elsewhere is not.
+  if ((node->kind == ExprKind::kConstant || node->kind == ExprKind::kParameter) &&
+      (sets_.empty() || std::ranges::count(keys_, node, &Assignment::value) == 0))
+    return node;
   scope_.planning.execution.tick();
   for (const Assignment& key : keys_) {
     if (same_expr(*key.value, *node)) return make_column(node->type, key.slot, 0, node->location);
   }
+  if (function_name(*node) == kGroupingCall) return grouping_bits(*node);
   if (node->kind == ExprKind::kAggregate) return add_aggregate(node);
   if (is_plain_column(*node)) require_grouped(node->index, node->location);
   if (node->kind == ExprKind::kSubquery) {
@@ -69,6 +80,34 @@ ExprPtr Grouping::add_aggregate(const ExprPtr& call) {
   });
   if (same == aggregates_.end()) same = aggregates_.insert(same, {scope_.add_slot(call), call});
   return make_column(call->type, same->slot, 0, call->location);
+}
+
+ExprPtr Grouping::grouping_bits(const Expr& call) const {
+  std::vector<Value> bits(sets_.size(), Value::integer(0));
+  for (const ExprPtr& argument : call.args) {
+    const auto is_it = [&](const Assignment& key) { return same_expr(*key.value, *argument); };
+    const std::size_t key = std::ranges::find_if(keys_, is_it) - keys_.begin();
+    if (key >= written_keys_) {
+      throw SqlError(sqlstate::kGroupingError,
+                     "arguments to GROUPING must be grouping expressions of the associated query level")
+          .at(argument->location);
+    }
+    for (std::size_t i = 0; i < bits.size(); ++i)
+      bits[i] = Value::integer(bits[i].as_integer() * 2 + (sets_[i].contains(key) ? 0 : 1));
+  }
+  if (sets_.empty()) return make_constant(TypeId::kInt4, Value::integer(0));
+  scope_.planning.execution.runtime().grow_plan(std::ssize(bits) * std::ptrdiff_t{sizeof(Value)});
+  Arena arena;
+  return finish({.kind = ExprKind::kSubscript,
+                 .type = TypeId::kInt4,
+                 .args = {make_constant(array_of(TypeId::kInt4), make_array(bits, arena)),
+                          make_column(TypeId::kInt4, set_number_)}});
+}
+
+bool Grouping::is_key_of_every_group(Slot slot) const {
+  const std::size_t key = std::ranges::find(keys_, slot, &Assignment::slot) - keys_.begin();
+  const auto has_it = [&](const GroupingSet& set) { return set.contains(key); };
+  return key < keys_.size() && std::ranges::all_of(sets_, has_it);
 }
 
 bool Grouping::is_key(Slot slot) const {
@@ -105,7 +144,7 @@ void Grouping::require_primary_key(const Relation& relation, Slot slot, int loca
   const OutputColumn& column = relation.columns[slot - relation.first];
   const Index* primary = relation.table != nullptr ? relation.table->primary_key() : nullptr;
   if (primary == nullptr || !std::ranges::all_of(primary->parts, [&](const KeyPart& part) {
-        return is_key(relation.first + part.column);
+        return is_key_of_every_group(relation.first + part.column);
       })) {
     throw SqlError(sqlstate::kGroupingError,
                    "column \"{}.{}\" must appear in the GROUP BY clause or be used in an aggregate function",
@@ -117,7 +156,7 @@ void Grouping::require_primary_key(const Relation& relation, Slot slot, int loca
 
 // When each aggregate is the min or max of an indexed column, one row for each is enough.
 OperatorPtr Grouping::plan_extremes(const JoinGroup& from) const {
-  if (!keys_.empty() || aggregates_.empty() || from.items.size() != 1 ||
+  if (!keys_.empty() || !sets_.empty() || aggregates_.empty() || from.items.size() != 1 ||
       (from.items[0].relation->table == nullptr))
     return nullptr;
   std::vector<OperatorPtr> firsts;
@@ -140,7 +179,8 @@ PlannedSource Grouping::plan(const JoinGroup& from, Precision precision) {
   PlannedJoins rows{plan_extremes(from), {kSeekCost}};
   if (!rows.root) {
     WantedOrder order;
-    for (const Assignment& key : std::span(keys_).first(written_keys_)) order.keys.push_back({key.value, {}});
+    for (const Assignment& key : std::span(keys_).first(sets_.empty() ? written_keys_ : 0))
+      order.keys.push_back({key.value, {}});
     // Without keys there is one row, whatever the input.
     rows = plan_joins(scope_, from, order,
                       keys_.empty() && precision == Precision::kRows ? Precision::kChoice : precision);
@@ -158,9 +198,65 @@ PlannedSource Grouping::plan(const JoinGroup& from, Precision precision) {
 
 OperatorPtr Grouping::plan(OperatorPtr input) { return aggregate(std::move(input), false); }
 
+// All sets must see the same values of a row.
+OperatorPtr Grouping::evaluate_before_sets(OperatorPtr input) {
+  std::vector<Assignment> values = keys_;
+  std::erase_if(values, [](const Assignment& key) { return is_plain_column(*key.value); });
+  const auto settle = [&](ExprPtr& expr, const ExprPtr& guard) {
+    if (!expr || (expr->volatility != Volatility::kVolatile && !contains(*expr, ExprKind::kSubquery))) return;
+    if (guard)
+      expr = finish({.kind = ExprKind::kCase,
+                     .type = expr->type,
+                     .args = {guard, expr, make_constant(expr->type, {})}});
+    expr = make_column(expr->type, values.emplace_back(scope_.add_slot(expr), expr).slot);
+  };
+  for (Assignment& aggregate : aggregates_) {
+    Expr call = *aggregate.value;
+    settle(call.filter, nullptr);
+    for (ExprPtr& argument : call.args) settle(argument, call.filter);
+    aggregate.value = finish(std::move(call));
+  }
+  return make_projection(scope_.slots(), std::move(input), folded(scope_, std::move(values)));
+}
+
+OperatorPtr Grouping::aggregate_sets(OperatorPtr input) {
+  Slots& slots = scope_.slots();
+  input = evaluate_before_sets(std::move(input));
+  Expansion rows{.set_number = set_number_, .was_empty = slots.add()};
+  std::vector<Assignment> keys{{set_number_, make_column(TypeId::kInt4, set_number_)}};
+  for (const auto& [slot, value] : keys_) {
+    rows.keys.push_back(slot);
+    keys.push_back({slot, make_column(value->type, rows.masked_keys.emplace_back(slots.add()))});
+  }
+  for (const GroupingSet& set : sets_) {
+    std::vector<bool>& has_key = rows.sets.emplace_back();
+    for (std::size_t key = 0; key < keys_.size(); ++key)
+      has_key.push_back(key >= written_keys_ || set.contains(key));
+  }
+  const std::vector<Assignment> calls = folded(scope_, aggregates_);
+  std::vector<OperatorPtr> parts;
+  parts.push_back(
+      make_aggregation(slots, make_expansion(slots, std::move(input), rows), std::move(keys), calls, false));
+
+  // An empty set has its group even if there are no rows.
+  if (const std::ptrdiff_t empty = std::ranges::count(sets_, GroupingSet()); empty > 0) {
+    Expansion totals{.masked_keys = rows.keys,
+                     .sets = std::vector(empty, std::vector<bool>(keys_.size())),
+                     .set_number = set_number_,
+                     .first_number = std::ssize(sets_) - empty + 1,
+                     .was_empty = slots.add()};
+    OperatorPtr of_nothing = make_aggregation(slots, make_values(slots, 0, {}), {}, calls, false);
+    parts.push_back(make_gate(slots, make_expansion(slots, std::move(of_nothing), std::move(totals)),
+                              make_column(TypeId::kBool, rows.was_empty)));
+  }
+  return make_append(slots, std::move(parts));
+}
+
 OperatorPtr Grouping::aggregate(OperatorPtr input, bool ordered) {
-  OperatorPtr root = make_aggregation(scope_.slots(), std::move(input), folded(scope_, keys_),
-                                      folded(scope_, aggregates_), ordered);
+  OperatorPtr root = !sets_.empty()
+                         ? aggregate_sets(std::move(input))
+                         : make_aggregation(scope_.slots(), std::move(input), folded(scope_, keys_),
+                                            folded(scope_, aggregates_), ordered);
   return explained(std::move(root), [&](PlanNode& node) {
     node.type = ordered ? "GroupAggregate" : "HashAggregate";
     if (keys_.empty()) node.type = "Aggregate";
@@ -168,6 +264,7 @@ OperatorPtr Grouping::aggregate(OperatorPtr input, bool ordered) {
     std::vector<SortKey> keys;
     for (const Assignment& key : keys_) keys.push_back({key.value, {}});
     node.add("Group Key", describe(scope_, keys));
+    if (!sets_.empty()) node.add("Grouping Sets", std::to_string(sets_.size()));
   });
 }
 

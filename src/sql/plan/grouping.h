@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sql/plan/grouping_sets.h"
 #include "sql/plan/joins.h"
 
 namespace tideline::sql {
@@ -7,7 +8,8 @@ namespace tideline::sql {
 // Turns expressions over a query's rows into expressions over its groups.
 class Grouping {
  public:
-  Grouping(QueryScope& scope, std::span<const ExprPtr> keys);
+  // With `sets`, no two keys may be equal.
+  Grouping(QueryScope& scope, std::span<const ExprPtr> keys, std::vector<GroupingSet> sets = {});
 
   // Throws 42803 for a column that has no single value in a group.
   [[nodiscard]] ExprPtr translate(const ExprPtr& expr);
@@ -22,16 +24,22 @@ class Grouping {
  private:
   ExprPtr replace(const ExprPtr& node);
   ExprPtr add_aggregate(const ExprPtr& call);
+  [[nodiscard]] ExprPtr grouping_bits(const Expr& call) const;
   void require_grouped(Slot slot, int location);
   void require_primary_key(const Relation& relation, Slot slot, int location) const;
   [[nodiscard]] bool is_key(Slot slot) const;
+  [[nodiscard]] bool is_key_of_every_group(Slot slot) const;
   [[nodiscard]] OperatorPtr plan_extremes(const JoinGroup& from) const;
   [[nodiscard]] OperatorPtr aggregate(OperatorPtr input, bool ordered);
+  [[nodiscard]] OperatorPtr evaluate_before_sets(OperatorPtr input);
+  [[nodiscard]] OperatorPtr aggregate_sets(OperatorPtr input);
 
   QueryScope& scope_;
   std::vector<Assignment> keys_;
   std::size_t written_keys_;  // The rest depend on a primary key among these.
   std::vector<Assignment> aggregates_;
+  std::vector<GroupingSet> sets_;  // The empty ones come last.
+  Slot set_number_ = 0;            // From 1.
   std::optional<Estimate> estimate_;
 };
 

@@ -147,7 +147,7 @@ class JoinBuilder {
     Lookup::Plan plan{.inner_keys = step.inner_keys,
                       .outer_keys = step.outer_keys,
                       .residual = all_of(step.residual),
-                      .kept = scope_.used_slots(relation.bit)};
+                      .kept = scope_.used_slots(step.item->relations)};
     if (step.direct.varies)
       plan.probe = build_source(relation, step.conjuncts, std::move(step.direct), any_order);
     plan.all = build_source(relation, step.local, std::move(whole), any_order);
@@ -317,13 +317,13 @@ class JoinBuilder {
 }  // namespace
 
 PlannedJoins plan_joins(QueryScope& scope, const JoinGroup& group, const WantedOrder& order,
-                        Precision precision) {
-  return JoinBuilder(scope, group, 0, order, precision).plan();
+                        Precision precision, RelationSet outside) {
+  return JoinBuilder(scope, group, outside, order, precision).plan();
 }
 
 Estimate estimate_joins(const QueryScope& scope, const JoinGroup& group, const WantedOrder& order,
-                        Precision precision) {
-  JoinOrder joins(scope, group, 0, order, precision);
+                        Precision precision, RelationSet outside) {
+  JoinOrder joins(scope, group, outside, order, precision);
   joins.choose();
   return joins.estimate;
 }

@@ -13,11 +13,12 @@ struct PlannedJoins {
   TableScan* driver = nullptr;     // Set when the outermost loop is a scan.
 };
 
-// Call it once every expression of the level is bound, for it reads only the columns in use.
+// Call it once every expression of the level is bound, for it reads only the columns in use. The relations in
+// `outside` have a current row whenever the group is read.
 [[nodiscard]] PlannedJoins plan_joins(QueryScope& scope, const JoinGroup& group,
-                                      const WantedOrder& order = {},
-                                      Precision precision = Precision::kChoice);
+                                      const WantedOrder& order = {}, Precision precision = Precision::kChoice,
+                                      RelationSet outside = 0);
 [[nodiscard]] Estimate estimate_joins(const QueryScope& scope, const JoinGroup& group,
-                                      const WantedOrder& order, Precision precision);
+                                      const WantedOrder& order, Precision precision, RelationSet outside = 0);
 
 }  // namespace tideline::sql

@@ -12,7 +12,6 @@
 namespace tideline::sql {
 namespace {
 
-constexpr SqlState kWindowingError = "42P20";
 constexpr std::size_t kMaxOutputColumns = 1664;
 constexpr std::size_t kMaxWindows = 256;
 // About what a plan holds for each, with its operators.

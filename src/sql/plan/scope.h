@@ -169,6 +169,7 @@ class QueryScope final : public Scope {
   Names names;
   OuterReferences outer;
   std::vector<Window> windows;
+  NodeList window_definitions;
   bool has_aggregates = false;
   const QueryScope* read_by = nullptr;
   std::map<Slot, ExprPtr> computed;  // For EXPLAIN.

@@ -104,7 +104,7 @@ class SelectPlanner final : public BoundSelect, private SelectClauses {
 
   [[nodiscard]] bool is_empty_under(const std::vector<ExprPtr>& conditions) const override {
     scope_.planning.execution.check_stack();
-    if (is_grouped() && group_keys_.empty()) return false;
+    if (has_totals()) return false;
     JoinGroup from = from_;
     add_conditions({.conditions = conditions}, from);
     return is_plainly_empty(scope_, from);
@@ -228,7 +228,7 @@ class SelectPlanner final : public BoundSelect, private SelectClauses {
 
   // An expression of the outputs as one of the rows of FROM. Null if it cannot be.
   [[nodiscard]] ExprPtr over_rows(const ExprPtr& expr) const {
-    bool possible = !offset_ && !count_ && (!is_grouped() || !group_keys_.empty());
+    bool possible = !offset_ && !count_ && !has_totals();
     const ExprPtr moved = rewrite(expr, [&](const ExprPtr& node) -> ExprPtr {
       if (!possible || node->kind != ExprKind::kColumn || node->levels_up > 0) return nullptr;
       possible = follows_from_rows(node->index) && expr->depth + targets_[node->index]->depth <= kMaxNesting;
@@ -338,7 +338,7 @@ class SelectPlanner final : public BoundSelect, private SelectClauses {
   }
 
   Estimate plan_groups(Precision precision) {
-    Grouping grouping(scope_, group_keys_);
+    Grouping grouping(scope_, group_keys_, grouping_sets_);
     if (scope_.planning.view_recorder != nullptr) {
       for (const ExprPtr& target : targets_) grouping.require_domains_grouped(*target, group_keys_);
       for (const ExprPtr& term : having_) grouping.require_domains_grouped(*term, group_keys_);
@@ -349,6 +349,7 @@ class SelectPlanner final : public BoundSelect, private SelectClauses {
       for (SortKey& key : window.keys) key.expr = grouping.translate(key.expr);
       Expr over_groups = *window.aggregate;
       for (ExprPtr& argument : over_groups.args) argument = grouping.translate(argument);
+      over_groups.filter = grouping.translate(over_groups.filter);
       window.aggregate = finish(std::move(over_groups));
     }
     PlannedSource groups = grouping.plan(from_, precision);

@@ -2,6 +2,7 @@
 
 #include "sql/plan/conditions.h"
 #include "sql/plan/view_recorder.h"
+#include "sql/plan/window.h"
 
 namespace tideline::sql {
 namespace {
@@ -25,25 +26,17 @@ SelectClauses::SelectClauses(Planning planning, const PgQuery__SelectStmt& selec
       slots_(scope_.slots()),
       columns_(scope_.query->columns),
       with_(scope_, select.with_clause, select.base) {
-  refuse_other_fields(select_.base,
-                      {"distinct_clause", "target_list", "from_clause", "where_clause", "group_clause",
-                       "having_clause", "values_lists", "sort_clause", "limit_offset", "limit_count",
-                       "limit_option", "locking_clause", "with_clause", "op", "all", "larg", "rarg"});
+  refuse_other_fields(
+      select_.base,
+      {"distinct_clause", "target_list", "from_clause", "where_clause", "group_clause", "having_clause",
+       "values_lists", "sort_clause", "limit_offset", "limit_count", "limit_option", "locking_clause",
+       "with_clause", "op", "all", "larg", "rarg", "group_distinct", "window_clause"});
+  scope_.window_definitions = NODES(select_, window_clause);
   bind_rows();
   bind_order();
-  // Here (a, b) is no row, but the two keys.
-  const auto add_keys = [this](const auto& self, NodeList items) -> void {
-    for (const Node* item : items) {
-      if (NODE_IS(*item, ROW_EXPR) &&
-          item->row_expr->row_format == PG_QUERY__COERCION_FORM__COERCE_IMPLICIT_CAST) {
-        self(self, NODES(*item->row_expr, args));
-      } else {
-        group_keys_.push_back(bind_group_key(*item));
-      }
-    }
-  };
-  add_keys(add_keys, NODES(select_, group_clause));
+  bind_groups();
   bind_distinct();
+  check_window_definitions(scope_);
   bind_limits();
   bind_locks();
   if (untyped == Untyped::kAsText) {
@@ -164,7 +157,6 @@ void SelectClauses::bind_order() {
 }
 
 ExprPtr SelectClauses::bind_group_key(const Node& node) {
-  if (NODE_IS(node, GROUPING_SET)) throw unsupported("GROUPING SETS, ROLLUP or CUBE");
   // Unlike in ORDER BY, a column of the FROM list hides an output of the same name.
   const auto name = bare_name(node);
   if (name && scope_.find_column(*name, node.column_ref->location) != nullptr)
@@ -182,6 +174,20 @@ ExprPtr SelectClauses::bind_group_key(const Node& node) {
     throw unsupported("a window function in GROUP BY");
   }
   return key;
+}
+
+void SelectClauses::bind_groups() {
+  grouping_sets_ = bind_grouping_sets(select_, [this](const Node& node) {
+    const ExprPtr key = bind_group_key(node);
+    scope_.planning.execution.runtime().check_interrupts();
+    const auto is_it = [&](const ExprPtr& each) { return same_expr(*each, *key); };
+    const std::size_t number = std::ranges::find_if(group_keys_, is_it) - group_keys_.begin();
+    if (number == group_keys_.size()) group_keys_.push_back(key);
+    return number;
+  });
+  constexpr std::ptrdiff_t kKeyBytes = 48;
+  for (const GroupingSet& set : grouping_sets_)
+    scope_.planning.execution.runtime().grow_plan(kKeyBytes * (std::ssize(set) + 1));
 }
 
 void SelectClauses::bind_distinct() {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "sql/plan/from.h"
+#include "sql/plan/grouping_sets.h"
 #include "sql/plan/select.h"
 #include "sql/plan/with.h"
 
@@ -22,7 +23,11 @@ class SelectClauses {
 
   [[nodiscard]] bool is_set_operation() const { return select_.larg != nullptr; }
   [[nodiscard]] bool is_grouped() const {
-    return scope_.has_aggregates || !group_keys_.empty() || !having_.empty();
+    return scope_.has_aggregates || !group_keys_.empty() || !grouping_sets_.empty() || !having_.empty();
+  }
+  // Whether some group may stand for rows with different values of every key, or for none.
+  [[nodiscard]] bool has_totals() const {
+    return is_grouped() && (group_keys_.empty() || !grouping_sets_.empty());
   }
   [[nodiscard]] bool has_set_calls() const {
     return std::ranges::any_of(targets_,
@@ -39,6 +44,7 @@ class SelectClauses {
   std::vector<ExprPtr> targets_;  // One for each of `columns_`, then those that only sort or group.
   std::map<std::size_t, ExprPtr> conversions_;  // Of outputs, each as a cast of some column.
   std::vector<ExprPtr> group_keys_;
+  std::vector<GroupingSet> grouping_sets_;
   std::vector<ExprPtr> having_;
   std::vector<OrderItem> order_;
   bool distinct_ = false;
@@ -56,6 +62,7 @@ class SelectClauses {
   std::size_t bind_target(const Node& node, Clause clause);
   void bind_order();
   ExprPtr bind_group_key(const Node& node);
+  void bind_groups();
   void bind_distinct();
   void bind_distinct_on();
   void bind_limits();

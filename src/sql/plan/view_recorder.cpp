@@ -7,6 +7,7 @@
 
 #include "sql/expr/function.h"
 #include "sql/parser/tokens.h"
+#include "sql/plan/full_join.h"
 #include "sql/plan/view_text.h"
 #include "sql/types/array.h"
 #include "sql/types/datetime.h"
@@ -204,7 +205,9 @@ void ViewRecorder::spell_out(int location, const Star& star) {
   std::vector<std::string> items;
   for (const StarredColumn& column : star.columns) {
     const std::string name = quote_identifier(column.name);
-    const std::string value = quote_identifier(alias_of(column.relation)) + "." + name;
+    const std::string value = column.relation.name == kFullJoinName
+                                  ? name
+                                  : quote_identifier(alias_of(column.relation)) + "." + name;
     items.push_back(column.cast
                         ? fmt::format("{}::pg_catalog.\"{}\" AS {}", value, info_of(*column.cast).name, name)
                         : value);
