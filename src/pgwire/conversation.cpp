@@ -51,6 +51,8 @@ Outcome<> require_body(const Message& message) {
 }  // namespace
 
 Conversation::~Conversation() {
+  if (courier_) courier_->pause(now());
+  courier_.reset();
   link_.set_session(nullptr);
   session_.reset();
 }
@@ -89,9 +91,12 @@ std::optional<Message> Conversation::next_request() {
   }
   // Writers do not poll: on a busy node that slows those who hold locks.
   if (may_block && session_->last_answer_was_a_read()) inbox.poll_briefly();
+  const bool delivers = courier_ && may_block && at_rest_;
+  if (delivers) courier_->resume();
   const auto request = inbox.read(may_block ? session_->idle_deadline() : kNever);
   // After a failure it only says why, which a second Link::cut_off() must still allow.
   if (may_block && request) link_.set_activity(Activity::kWorking);
+  if (delivers) courier_->pause(request && request->type != kTerminate ? kNever : now() + 50ms);
   if (may_block) session_->client_paused();
 
   if (!request) {
@@ -232,8 +237,18 @@ void Conversation::report(const Diagnostic& error) {
   }
 }
 
+void Conversation::add_notifications() {
+  sql::Mailbox* mailbox = session_->mailbox();
+  if (mailbox == nullptr || ended_) return;
+  if (!courier_) courier_ = std::make_unique<Courier>(link_, *mailbox);
+  session_->take_notifications([this](const sql::Notification& notification) {
+    if (flush_if_full()) replies_.notification(notification);
+  });
+}
+
 void Conversation::ready() {
   const sql::TransactionStatus status = session_->status();
+  if (status == sql::TransactionStatus::kIdle) add_notifications();
   replies_.ready(status);
   skipping_to_sync_ = false;
   at_rest_ = status == sql::TransactionStatus::kIdle;
@@ -301,7 +316,9 @@ bool Conversation::may_await_commit() const {
 }
 
 void Conversation::end_for_closing() {
-  end(fatal(sql::sqlstate::kAdminShutdown, "terminating connection: " + closing_reason_(),
+  const bool fell_behind = courier_ && courier_->has_given_up();
+  const std::string reason = fell_behind ? "its notifications could not be kept" : closing_reason_();
+  end(fatal(sql::sqlstate::kAdminShutdown, "terminating connection: " + reason,
             "A transaction that was still open is rolled back. Connect again.")
           .error());
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "pgwire/courier.h"
 #include "pgwire/link.h"
 #include "pgwire/requests.h"
 
@@ -57,6 +58,7 @@ class Conversation final : public sql::Client {
   Outcome<T> abort_on_error(Outcome<T> outcome);
   void report(const Diagnostic& error);
   void ready();
+  void add_notifications();
 
   // The only way for a session's replies to reach the socket (I7).
   Result<> flush();
@@ -76,6 +78,7 @@ class Conversation final : public sql::Client {
   std::function<std::string()> closing_reason_;
   bool streams_ = false;  // A copy in both directions is under way.
   std::unique_ptr<sql::Session> session_;
+  std::unique_ptr<Courier> courier_;  // Once the session has listened.
   ParseRequest parse_;
   BindRequest bind_;
   Duration stream_patience_{};  // Zero outside a copy in both directions.

@@ -57,6 +57,9 @@ class Replies {
   void ready(sql::TransactionStatus status) { message('Z').byte(static_cast<char>(status)); }
   void error(const sql::Diagnostic& error) { diagnostic('E', error); }
   void notice(const sql::Diagnostic& notice) { diagnostic('N', notice); }
+  void notification(const sql::Notification& sent) {
+    message('A').int32(sent.sender).text(sent.channel).text(sent.payload);
+  }
 
   void parse_complete() { message('1'); }
   void bind_complete() { message('2'); }

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
+#include <stop_token>
 #include <string_view>
 #include <vector>
 
@@ -30,6 +32,24 @@ struct BoundParameter {
 enum class PortalState : std::uint8_t {
   kComplete,   // The client was given command_complete() or empty_query().
   kSuspended,  // The row limit was reached.
+};
+
+struct Notification {
+  std::uint32_t sender;
+  std::string_view channel;
+  std::string_view payload;
+};
+
+// The notifications that await one session, in the order of their commits. Any thread may use it.
+class Mailbox {
+ public:
+  using Deliver = std::function<void(const Notification&)>;
+
+  virtual ~Mailbox() = default;
+  // Until one is saved. False at a stop, or if the session has lost some or will get no more.
+  [[nodiscard]] virtual bool await(const std::stop_token& stop) = 0;
+  // These may leave the server at once.
+  virtual void take_saved(const Deliver& deliver) = 0;
 };
 
 // Used by one thread at a time, with a stack of at least 8 MiB; only cancel() may come from
@@ -76,6 +96,11 @@ class Session {
   // which is FATAL, drop the buffered output, send the diagnostic alone and close. Nothing of the session
   // commits after that.
   [[nodiscard]] virtual Outcome<> release_output() = 0;
+
+  // Null until it has listened. From then on it lasts as long as the session.
+  [[nodiscard]] virtual Mailbox* mailbox() { return nullptr; }
+  // From that, between transactions: those that are saved, or that release_output() would wait for anyway.
+  virtual void take_notifications(const Mailbox::Deliver& /*deliver*/) {}
 
   // Whether the last thing that it did was to commit a write.
   [[nodiscard]] virtual bool has_just_committed() const { return false; }

@@ -241,6 +241,13 @@ void Runtime::require_unused(const Table& table, std::string_view action) {
   events.require_none_pending(table, action);
 }
 
+// Not inlined, since a task may change its thread between two calls.
+[[gnu::noinline]] std::size_t thread_number() {
+  static std::atomic<std::size_t> threads = 0;
+  thread_local const std::size_t number = threads++;
+  return number;
+}
+
 void Runtime::require_writable(std::string_view action) const {
   if (services.read_only) [[unlikely]]
     throw SqlError(sqlstate::kReadOnlyTransaction, "cannot execute {} in a read-only copy", action);

@@ -21,7 +21,10 @@
 namespace tideline::sql {
 
 class Engine;
+class Exchange;
+class Notifier;
 class StatementRunner;
+class StatementTotals;
 struct SystemView;
 
 namespace routine {
@@ -29,6 +32,11 @@ struct Program;
 class Programs;
 [[nodiscard]] std::shared_ptr<Programs> make_programs(MemoryBudget& budget);
 }  // namespace routine
+
+[[nodiscard]] std::shared_ptr<Exchange> make_exchange(const MemoryBudget& budget);
+[[nodiscard]] std::shared_ptr<StatementTotals> make_statement_totals();
+// Counts the threads that run statements, from zero.
+[[nodiscard]] std::size_t thread_number();
 
 // What all sessions of an engine share.
 struct Services {
@@ -41,6 +49,8 @@ struct Services {
   bool read_only = false;                         // See EngineOptions.
   std::shared_ptr<routine::Programs> programs = routine::make_programs(workspace.budget);
   AbandonedSchemas abandoned_schemas;
+  std::shared_ptr<Exchange> exchange = make_exchange(workspace.budget);
+  std::shared_ptr<StatementTotals> totals = make_statement_totals();
 };
 
 // What BEGIN and SET TRANSACTION choose.
@@ -238,6 +248,7 @@ class Runtime final : public Environment {
   TransactionMode mode;
   Settings settings;
   EventQueue events{*this};
+  std::shared_ptr<Notifier> notifier;  // Once it has needed one.
   Oid temporary_schema = 0;  // Once it has needed one. A rollback or DISCARD may have removed it since.
   std::function<bool(Oid table)> has_cursor_on;
   StatementRunner* runner = nullptr;

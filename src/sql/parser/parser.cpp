@@ -48,10 +48,12 @@ class TreeCopier {
   void take(const PgQuery__ParseResult& result) {
     for (const PgQuery__RawStmt* raw : std::span(result.stmts, result.n_stmts)) {
       statements.push_back(reinterpret_cast<const Node*>(copy_message(&raw->stmt->base, 0)));
+      extents.emplace_back(raw->stmt_location, raw->stmt_len);
     }
   }
 
   std::vector<const Node*> statements;
+  std::vector<std::pair<int, int>> extents;  // Their starts and sizes. The last may have no size.
   std::size_t bytes = 0;
   bool too_deep = false;
 
@@ -182,6 +184,8 @@ std::optional<SqlError> Script::parse() {
   }
   tree_bytes_ = copier.bytes;
   statements_ = std::move(copier.statements);
+  for (const auto& [start, size] : copier.extents)
+    parts_.push_back(std::string_view(text_).substr(start, size > 0 ? size : std::string_view::npos));
   return std::nullopt;
 }
 

@@ -28,6 +28,10 @@ class Script {
 
   [[nodiscard]] const std::string& text() const { return text_; }
   [[nodiscard]] const std::vector<const Node*>& statements() const { return statements_; }
+  // Empty if there is no such statement.
+  [[nodiscard]] std::string_view text_of(std::size_t statement) const {
+    return statement < parts_.size() ? parts_[statement] : std::string_view();
+  }
 
  private:
   std::optional<SqlError> parse();
@@ -37,6 +41,7 @@ class Script {
   std::string text_;
   std::pmr::monotonic_buffer_resource memory_;
   std::vector<const Node*> statements_;
+  std::vector<std::string_view> parts_;
 };
 
 // An expression that the catalog keeps as text.

@@ -13,6 +13,11 @@ bool is_word_part(char c) { return is_word_start(c) || is_digit(c) || c == '$'; 
 
 }  // namespace
 
+bool is_string_token(std::string_view token) {
+  return token.starts_with('\'') ||
+         (token.size() > 1 && (token[0] == '$' || (to_lower(token[0]) == 'e' && token[1] == '\'')));
+}
+
 std::string_view Tokens::next() {
   skip_blanks();
   const std::size_t start = at_;

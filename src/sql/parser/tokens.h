@@ -26,4 +26,7 @@ class Tokens {
   bool after_escaped_ = false;
 };
 
+// In single quotes or dollar quotes.
+[[nodiscard]] bool is_string_token(std::string_view token);
+
 }  // namespace tideline::sql

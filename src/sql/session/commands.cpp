@@ -5,6 +5,7 @@
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/subscriptions.h"
 #include "sql/ddl/temporary.h"
+#include "sql/exec/notifications.h"
 #include "sql/exec/operators.h"
 #include "sql/replication_slots.h"
 #include "sql/routine/calls.h"
@@ -345,7 +346,14 @@ std::string Commands::run(Portal& portal, bool among_others) {
         return run_alone("DISCARD ALL", [&] { return discard(*node.discard_stmt); });
       return discard(*node.discard_stmt);
     case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
-      return "UNLISTEN";  // Pools send it, and nobody can be listening.
+      if (runtime_.notifier) runtime_.notifier->unlisten(node.unlisten_stmt->conditionname);
+      return "UNLISTEN";
+    case PG_QUERY__NODE__NODE_LISTEN_STMT:
+      Notifier::of(runtime_).listen(node.listen_stmt->conditionname);
+      return "LISTEN";
+    case PG_QUERY__NODE__NODE_NOTIFY_STMT:
+      Notifier::of(runtime_).notify(node.notify_stmt->conditionname, node.notify_stmt->payload);
+      return "NOTIFY";
     case PG_QUERY__NODE__NODE_LOCK_STMT:
       if (!in_block) block_.require_explicit("LOCK TABLE");
       lock_tables(runtime_, *node.lock_stmt);
@@ -411,6 +419,7 @@ std::string Commands::discard(const PgQuery__DiscardStmt& statement) {
   if (all) {
     portals_.close_all();
     runtime_.transaction.unlock_all_advisory();
+    if (runtime_.notifier) runtime_.notifier->unlisten({});
     statements_.clear();
     unnamed_.reset();
     runtime_.settings.reset_all();
@@ -422,6 +431,7 @@ std::string Commands::discard(const PgQuery__DiscardStmt& statement) {
 void Commands::prepare(const Portal& portal, const PgQuery__PrepareStmt& statement) {
   if (!is_plannable(*statement.query)) throw unsupported(node_name(*statement.query));
   auto prepared = std::make_shared<Prepared>(portal.prepared->script, statement.query);
+  prepared->text = portal.prepared->text;
   (void)runtime_.take_snapshot();
   for (const Node* type : NODES(statement, argtypes))
     prepared->parameters.add(bind_type(*type->type_name, runtime_));

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "sql/exec/notifications.h"
+#include "sql/exec/statement_totals.h"
 #include "sql/replication_slots.h"
 #include "sql/session/parameter.h"
 #include "sql/types/text.h"
@@ -226,10 +228,12 @@ Outcome<> Connection::query(std::string_view text) {
       if (is_new_shape && !ran_long_) shared_.offer_shape(std::make_shared<Shape>(key_, literals_));
       return become_idle();
     }
-    for (const Node* statement : statements) {
+    for (std::size_t i = 0; i < statements.size(); ++i) {
       share_processor();
-      run_one(std::make_shared<Prepared>(script, statement),
-              statement == statements.back() ? Protocol::kLastOfSeveral : Protocol::kOneOfSeveral);
+      auto prepared = std::make_shared<Prepared>(script, statements[i]);
+      prepared->text = script->text_of(i);
+      run_one(std::move(prepared),
+              i + 1 == statements.size() ? Protocol::kLastOfSeveral : Protocol::kOneOfSeveral);
     }
     become_idle();
   });
@@ -478,6 +482,7 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
   running_ = has_executed_ = true;
   forget_new_statement();
   portals_.enter(portal);
+  const bool is_call = portal.state() != Portal::State::kFinished && portal.prepared->node != nullptr;
   if (portal.state() == Portal::State::kReady) {
     start(portal, row_limit, protocol);
   } else if (portal.state() == Portal::State::kFinished) {
@@ -496,6 +501,8 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
             results_.encode(portal.plan().statement.query->columns, portal.formats, row)));
       if (++rows != row_limit || !sends_rows) continue;
       end_statement("suspended");
+      portal.rows_counted += rows;
+      portal.time_counted += statement_ended_ - runtime_.statement_started;
       block_.statement_completed();
       portals_.leave(false);
       return PortalState::kSuspended;
@@ -503,6 +510,7 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
     finish(portal, rows);
   }
   end_statement(tag_);
+  if (is_call) count_call(portal);
   if (portal.prepared->node != nullptr) block_.statement_completed();
   portals_.leave(false);
   // Before the tag, which must not report success if the commit fails.
@@ -520,6 +528,13 @@ void Connection::end_statement(std::string_view outcome) {
   const Duration took = statement_ended_ - runtime_.statement_started;
   if (slow_log_.is_slow(took)) [[unlikely]]
     shown_.report_slow(slow_log_, took, outcome);
+}
+
+void Connection::count_call(Portal& portal) {
+  const Duration took =
+      std::exchange(portal.time_counted, {}) + statement_ended_ - runtime_.statement_started;
+  runtime_.services.totals->add({portal.prepared->id(), runtime_.user_oid}, portal.prepared->text, took,
+                                std::exchange(portal.rows_counted, 0));
 }
 
 void Connection::start(Portal& portal, std::uint32_t row_limit, Protocol protocol) {
@@ -549,6 +564,7 @@ void Connection::finish(Portal& portal, std::uint64_t rows) {
   const PlannedStatement& planned = portal.plan().statement;
   const Execution& execution = portal.plan().execution;
   if (planned.counts_writes && !planned.returns_rows) rows = execution.rows_written;
+  portal.rows_counted += rows;
   ran_long_ = execution.checks > kChecksOfLongRun;
   set_tag(planned.tag, rows, tag_);
   if (planned.returns_rows) portal.finished_tag = planned.tag;
@@ -564,6 +580,16 @@ Outcome<> Connection::release_output() {
     cancel();
   }
   return released;
+}
+
+Mailbox* Connection::mailbox() {
+  return runtime_.notifier && runtime_.notifier->has_listened() ? runtime_.notifier.get() : nullptr;
+}
+
+void Connection::take_notifications(const Mailbox::Deliver& deliver) {
+  Notifier& notifier = Notifier::of(runtime_);
+  notifier.take(runtime_.transaction.dependency(), deliver);
+  notifier.take_saved(deliver);
 }
 
 TransactionStatus Connection::status() const {

@@ -46,6 +46,8 @@ class Connection final : public Session {
   void abort_transaction() override;
   [[nodiscard]] TransactionStatus status() const override;
   Outcome<> release_output() override;
+  [[nodiscard]] Mailbox* mailbox() override;
+  void take_notifications(const Mailbox::Deliver& deliver) override;
   [[nodiscard]] bool has_just_committed() const override { return gate_.has_just_committed(); }
   [[nodiscard]] bool holds_row_locks() const override { return runtime_.transaction.has_written(); }
   [[nodiscard]] bool last_answer_was_a_read() const override { return gate_.released_a_read(); }
@@ -88,6 +90,8 @@ class Connection final : public Session {
   void begin_preparing(const Prepared& prepared);
   void end_preparing() { spent_preparing_ = now() - runtime_.statement_started; }
   void end_statement(std::string_view outcome);
+  // After end_statement(), for pg_stat_statements.
+  void count_call(Portal& portal);
   void become_idle();
   std::shared_ptr<Script> parse_text(std::string_view text);
   std::shared_ptr<Prepared> prepare(std::string_view text, std::span<const std::uint32_t> parameter_types,

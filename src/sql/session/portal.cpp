@@ -165,6 +165,8 @@ void Portal::clear() noexcept {
   formats.clear();
   arena.reset();
   finished_tag = {};
+  rows_counted = 0;
+  time_counted = {};
   outlives_commit = held_ = false;
 }
 

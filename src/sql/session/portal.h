@@ -51,6 +51,9 @@ class Portal {
   std::vector<WireFormat> formats;
   std::uint64_t serial = 0;  // Rises in the order of creation.
   std::string_view finished_tag;
+  // Of its steps so far, for pg_stat_statements.
+  std::uint64_t rows_counted = 0;
+  Duration time_counted{};
   bool outlives_commit = false;  // WITH HOLD
   MemoryCharge memory;           // Of one that has a name.
 

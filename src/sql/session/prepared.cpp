@@ -5,6 +5,8 @@
 
 #include "sql/catalog/lock_numbers.h"
 
+#include "sql/exec/statement_totals.h"
+
 namespace tideline::sql {
 namespace {
 
@@ -145,6 +147,11 @@ void Prepared::keep_plan(std::unique_ptr<Plan> plan) noexcept {
 std::shared_ptr<const KnownKeys> Prepared::known_keys() const {
   const std::scoped_lock lock(mutex_);
   return known_keys_;
+}
+
+std::uint64_t Prepared::id() {
+  if (id_.load(std::memory_order_relaxed) == 0) id_.store(statement_id(text), std::memory_order_relaxed);
+  return id_.load(std::memory_order_relaxed);
 }
 
 void Prepared::keep_description(const Plan& plan) {

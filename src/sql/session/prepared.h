@@ -113,11 +113,13 @@ class Prepared {
   // False, and it stays its session's, if it is provisional or its plan is too large.
   [[nodiscard]] bool share(ByteView key, SharedMemory& memory);
   [[nodiscard]] ByteView key() const { return key_; }
+  [[nodiscard]] std::uint64_t id();  // See statement_id().
 
   std::shared_ptr<const Script> script;
   const Node* node;
   bool plannable;
-  bool described = false;          // The client knows `columns`, so they must not change.
+  std::string_view text = script->text_of(0);  // Without the other statements of its script.
+  bool described = false;                      // The client knows `columns`, so they must not change.
   bool stands_for_others = false;  // It is a Shape's, and plan() throws Outdated under any other catalog.
   bool is_cursor = false;
   const void* shelf = nullptr;  // Where it is shared.
@@ -138,7 +140,8 @@ class Prepared {
 
  private:
   SharedMemory* shared_ = nullptr;
-  mutable Mutex mutex_;  // Guards the next two.
+  std::atomic<std::uint64_t> id_ = 0;  // Once it is known.
+  mutable Mutex mutex_;                // Guards the next two.
   std::vector<std::unique_ptr<Plan>> idle_;
   std::shared_ptr<const KnownKeys> known_keys_;
 

@@ -45,11 +45,7 @@ std::size_t hash_of(ByteView key) { return std::hash<std::string_view>()(key); }
 // More than there are workers, since a few other threads run statements too.
 SharedStatements::SharedStatements(MemoryBudget& budget) : memory_(budget), shelves_(2 * cpu_count()) {}
 
-[[gnu::noinline]] SharedStatements::Shelf& SharedStatements::shelf() {
-  static std::atomic<std::size_t> threads = 0;
-  thread_local const std::size_t number = threads++;
-  return shelves_[number % shelves_.size()];
-}
+SharedStatements::Shelf& SharedStatements::shelf() { return shelves_[thread_number() % shelves_.size()]; }
 
 void SharedStatements::key_of_query(const Runtime& session, std::string_view text, Bytes& key) {
   const auto starts_literal = [](char c) { return is_digit(c) || c == '\'' || c == '$'; };

@@ -17,10 +17,9 @@ std::string without_literals(std::string_view text) {
        previous = std::exchange(token, tokens.next())) {
     if (shown.size() >= kMostBytes) return std::string(clip_to_bytes(shown, kMostBytes)) + "...";
     if (!previous.empty() && previous.data() + previous.size() != token.data()) shown += ' ';
-    const bool is_string =
-        token[0] == '\'' ||
-        (token.size() > 1 && (token[0] == '$' || (to_lower(token[0]) == 'e' && token[1] == '\'')));
-    shown += is_string || (is_digit(token[0]) && previous != "$") ? "?" : clip_to_bytes(token, kMostBytes);
+    shown += is_string_token(token) || (is_digit(token[0]) && previous != "$")
+                 ? "?"
+                 : clip_to_bytes(token, kMostBytes);
   }
   return shown;
 }

@@ -1,5 +1,6 @@
 #include "sql/session/transaction_block.h"
 #include "sql/ddl/temporary.h"
+#include "sql/exec/notifications.h"
 
 namespace tideline::sql {
 
@@ -23,9 +24,10 @@ void TransactionBlock::commit() {
   runtime_.events.before_commit();
   runtime_.events.end_transaction();
   if (runtime_.temporary_schema != 0 && runtime_.transaction.has_written()) apply_on_commit(runtime_);
+  const bool notifies = runtime_.notifier && runtime_.notifier->prepare_commit();
   const bool wrote = runtime_.transaction.has_written();
   if (wrote && killed_.stop_requested()) throw terminated();
-  must(runtime_.transaction.commit());
+  notifies ? runtime_.notifier->commit() : void(must(runtime_.transaction.commit()));
   portals_.committed();
   runtime_.settings.commit();
   gate_.transaction_ended(wrote);
@@ -36,6 +38,7 @@ void TransactionBlock::roll_back() noexcept {
   portals_.close_since(0);
   savepoints_.clear();
   runtime_.events.end_transaction();
+  if (runtime_.notifier) runtime_.notifier->roll_back_to(0);
   runtime_.transaction.rollback();
   runtime_.settings.roll_back_to(0);
   gate_.transaction_ended(false);
@@ -43,9 +46,10 @@ void TransactionBlock::roll_back() noexcept {
 }
 
 TransactionBlock::Savepoint TransactionBlock::savepoint(std::string name) const {
-  return {std::move(name),        runtime_.transaction.savepoint(), runtime_.settings.mark(),
-          portals_.next_serial(), runtime_.mode.read_only,          {runtime_.memory, 2 * sizeof(Savepoint)},
-          runtime_.events.mark()};
+  return {std::move(name),          runtime_.transaction.savepoint(),
+          runtime_.settings.mark(), portals_.next_serial(),
+          runtime_.mode.read_only,  {runtime_.memory, 2 * sizeof(Savepoint)},
+          runtime_.events.mark(),   runtime_.notifier ? runtime_.notifier->mark() : 0};
 }
 
 void TransactionBlock::roll_back_to(const Savepoint& savepoint) {
@@ -54,6 +58,7 @@ void TransactionBlock::roll_back_to(const Savepoint& savepoint) {
   runtime_.settings.roll_back_to(savepoint.settings);
   runtime_.mode.read_only = savepoint.read_only;
   runtime_.events.roll_back_to(savepoint.events);
+  if (runtime_.notifier) runtime_.notifier->roll_back_to(savepoint.notifications);
   must(runtime_.transaction.rollback_to(savepoint.writes));
 }
 

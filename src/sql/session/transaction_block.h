@@ -49,6 +49,7 @@ class TransactionBlock {
     bool read_only;
     MemoryCharge memory;
     EventQueue::Mark events;
+    std::size_t notifications;
   };
   [[nodiscard]] Savepoint savepoint(std::string name = {}) const;
   void roll_back_to(const Savepoint& savepoint);

@@ -1,12 +1,14 @@
 // The functions with which clients describe what is in the catalog.
 #include <algorithm>
 
+#include "sql/exec/notifications.h"
 #include "sql/exec/runtime.h"
 #include "sql/expr/function.h"
 #include "sql/parser/keywords.h"
 #include "sql/system/definitions.h"
 #include "sql/system/partition_views.h"
 #include "sql/system/publication_views.h"
+#include "sql/system/statement_view.h"
 #include "sql/system/transaction_functions.h"
 #include "sql/system/trigger_views.h"
 #include "sql/types/array.h"
@@ -254,6 +256,8 @@ void add_catalog_functions(FunctionTable& table) {
                     {.name = "option_value", .result = kText, .open = option_parts}});
   add_publication_functions(table);
   add_transaction_functions(table);
+  add_notification_functions(table);
+  add_statement_reset(table);
   add_trigger_functions(table);
   add_partition_functions(table);
 

@@ -2,6 +2,7 @@
 
 #include "sql/system/partition_views.h"
 #include "sql/system/publication_views.h"
+#include "sql/system/statement_view.h"
 #include "sql/system/subscription_views.h"
 #include "sql/system/trigger_views.h"
 #include "sql/system/view_builder.h"
@@ -95,6 +96,7 @@ std::span<const SystemView> system_views() {
     add_slot_view(all);
     add_views_of_views(all);
     add_activity_view(all);
+    all.push_back(pg_stat_statements());
     add_empty_views(all);
     add_information_schema(all);
     return all;
