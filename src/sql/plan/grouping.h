@@ -8,7 +8,7 @@ namespace tideline::sql {
 // Turns expressions over a query's rows into expressions over its groups.
 class Grouping {
  public:
-  // With `sets`, no two keys may be equal.
+  // The numbers in `sets` pass over keys that repeat an earlier one.
   Grouping(QueryScope& scope, std::span<const ExprPtr> keys, std::vector<GroupingSet> sets = {});
 
   // Throws 42803 for a column that has no single value in a group.

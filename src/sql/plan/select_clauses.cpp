@@ -177,12 +177,13 @@ ExprPtr SelectClauses::bind_group_key(const Node& node) {
 }
 
 void SelectClauses::bind_groups() {
-  grouping_sets_ = bind_grouping_sets(select_, [this](const Node& node) {
-    const ExprPtr key = bind_group_key(node);
+  std::vector<ExprPtr> distinct;
+  grouping_sets_ = bind_grouping_sets(select_, [&](const Node& node) {
+    const ExprPtr key = group_keys_.emplace_back(bind_group_key(node));
     scope_.planning.execution.runtime().check_interrupts();
     const auto is_it = [&](const ExprPtr& each) { return same_expr(*each, *key); };
-    const std::size_t number = std::ranges::find_if(group_keys_, is_it) - group_keys_.begin();
-    if (number == group_keys_.size()) group_keys_.push_back(key);
+    const std::size_t number = std::ranges::find_if(distinct, is_it) - distinct.begin();
+    if (number == distinct.size()) distinct.push_back(key);
     return number;
   });
   constexpr std::ptrdiff_t kKeyBytes = 48;
