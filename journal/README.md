@@ -16,6 +16,8 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Flow control](flow-control.md) | To admit only what replay, checkpoints and the archive can carry |
 | [Row notes](row-notes.md) | How changed rows get into the log for the stream of changes, and what that costs |
 | [Replication slots](replication-slots.md) | Slots as rows, one reader for each, and keeping 0.4.0 out |
+| [Subscriptions](subscriptions.md) | How another database's changes are copied, applied and confirmed |
+| [Confirming at the commit](confirming-at-commit.md) | The busiest account with a standby 1 ms away |
 | [Order on the links](order-on-links.md) | Commits first, then the archive and rejoins, then backups |
 
 ## Failover and repair
@@ -77,6 +79,10 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Nested statements](nested-statements.md) | A frame for each statement, and listeners to changed rows |
 | [Functions](functions.md) | PL/pgSQL's parser, rows as values, and functions in indexes |
 | [Triggers](triggers.md) | One path for all writes, and one queue with the foreign keys |
+| [Partitions](partitions.md) | One plan for all leaves that are alike, and a lock only on the table that is named |
+| [Temporary tables](temporary-tables.md) | An ordinary, logged schema for each session |
+| [Inverted indexes](inverted-indexes.md) | GIN as ordinary entries, and how arrays and rows are stored |
+| [Notifications](notifications.md) | How `NOTIFY` delivers only what is saved |
 | [Casing](unicode-casing.md) | To case text as in Unicode, by a rule that the shard stores |
 | [The common functions](common-functions.md) | Rows as JSON without a row type, which captures are refused, and speed beside PostgreSQL |
 | [Applications](applications.md) | To build what real frameworks send |
@@ -105,6 +111,9 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [A backup's pace](backup-pace.md) | To back up on a standby, and give way on a primary |
 | [A sorted restore](sorted-restore.md) | To replay by page, not through the cache |
 | [Rollback as a rewind](rollback-as-a-rewind.md) | That a standby stages the old pages, and one swap of the record decides |
+| [Frames and runs](frames-and-runs.md) | Any page of any moment by ranged reads, and no light backups |
+| [Absent pages](absent-pages.md) | How a node serves before it has its pages |
+| [Reading the past](reading-the-past.md) | How a moment is found among old versions, what a window costs, and how rows are salvaged |
 | [A restore without barriers](restore-without-barriers.md) | One pool of threads; resuming; reusing a folder; short chains |
 
 ## Operating

@@ -125,6 +125,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A later edit of a node's file did not win over `settings set`](later-edit-of-a-setting-lost.md)
 - [Leads on answers and rights](leads-on-answers.md)
 - [Leads on roles](leads-on-roles.md)
+- [A slot's lease vouched for another history](lease-vouched-for-another-history.md)
 - [A primary whose link dropped large packets kept its role](link-dropped-large-packets.md)
 - [What Linux, OpenSSL and the protocol really do](linux-and-the-protocol.md)
 - [A literal `AT TIME ZONE 'IST'` was hours off](literal-ignored-the-session.md)
@@ -240,6 +241,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Damage that a scheduled verification met did not hold expiry back](scheduled-verification-named-no-object.md)
 - [Changed tests, read by someone who had not changed them](second-reading-of-changed-tests.md)
 - [Bugs in sessions and calls that 0.2.1 shipped](sessions-and-calls.md)
+- [`ROLLBACK TO` undid more `SET CONSTRAINTS` than PostgreSQL does](set-constraints-in-savepoints.md)
 - [One mistyped size kept every node from starting](setting-too-large-for-any-node.md)
 - [After a rollback the primary ran without the shard's settings](settings-after-a-rollback.md)
 - [Noise that all nodes shared moved the role](shared-noise-moved-the-role.md)
