@@ -39,3 +39,12 @@ No checkpoint is recorded while a page is damaged, so the folder is then as a cr
 Clearing the mark at every start would be as safe, but a supervisor's restart would then hide a bad disk. A page that was whole and disagreed with the log is never cleared, since reading it shows nothing.
 
 **Test.** `test_a_single_node_serves_again_once_its_files_are_put_back`.
+
+## A page with edits was written back damaged
+
+Found by reading. A logged page that had pending edits was loaded as damaged while its file was away, and the merger or a checkpoint then wrote it in its place, as it does a torn page.
+Its version no longer named the record, so putting the file back mended nothing. No SQL leads there, since the trees only ever clear a value's page. But the page layer allows such edits.
+
+The writer now leaves that page dirty and fails, so its edits stay too. Dropping the frame instead would lose what replay had applied to it.
+
+**Test.** `Logged.AnEditedPageIsWholeOnceItsKeptFileIsPutBack`, which failed before.

@@ -23,6 +23,7 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
   std::vector<std::pair<const PagePin*, bool>> copied;  // And whether it was whole.
   std::vector<PageBuffer> copies;
   Lsn newest;
+  Result<> outcome;
   for (const PagePin& pin : pins) {
     Frame& frame = pin.frame();
     std::unique_lock turn(frame.write_latch, std::try_to_lock);
@@ -44,6 +45,10 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
     std::memcpy(copy, frame.page, kPageBytes);
     const bool whole = frame.ready();
     latch.release();
+    if (!whole && rests_on_kept_file(pin.id())) {
+      outcome = fail(Loader::damaged_page(pin.id()));
+      continue;
+    }
     // A torn page goes back as it is, and replay carries on mending it later.
     if (whole) {
       if (compute_body_crc(copy) != stated_body_crc(copy)) {
@@ -81,7 +86,13 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
       frame.dirty_since = same ? Lsn::max() : settled;
     }
   }
-  return {};
+  return outcome;
+}
+
+// Replay cannot mend such a page, but putting that file back can, as long as its version names the record.
+bool PageWriter::rests_on_kept_file(PageId page) const {
+  const PageVersion version = files_.version_of(page).value_or(PageVersion());
+  return version.logged && version.position <= log_.start();
 }
 
 Result<> PageWriter::cover(Lsn position, Unsaved unsaved, const std::stop_token& stop) {

@@ -35,6 +35,8 @@ class PageWriter {
   [[nodiscard]] std::uint64_t pages_written() const { return pages_written_; }
 
  private:
+  [[nodiscard]] bool rests_on_kept_file(PageId page) const;
+
   Control& control_;
   Log& log_;
   PageFiles& files_;

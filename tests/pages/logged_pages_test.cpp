@@ -1,5 +1,6 @@
 // Pages of large values, for which their records stand.
 #include "log/data_folder.h"
+#include "log/kept/files.h"
 #include "pages/parts.h"
 #include "pages/stored_version.h"
 #include "runtime/fault.h"
@@ -142,6 +143,32 @@ TEST_F(Logged, ADamagedRecordIsNeverServedAndItsPageIsMendedInPlace) {
   standby.stop_following();
   checkpoint(node_);
   restart();
+  EXPECT_EQ(contents(), expected);
+}
+
+TEST_F(Logged, AnEditedPageIsWholeOnceItsKeptFileIsPutBack) {
+  put(kVictim, value_of(0, 'a'));
+  checkpoint(node_);
+  std::mt19937_64 random(1);
+  touch_pages(*node_.cache, random, {kVictim, 1}, 1);
+  KeptFiles& kept = node_.control->kept().files();
+  while (!kept.ending_at(victim().position)->kept) {
+    for (int i = 0; i < 32; ++i) put(kVictim + 1, value_of(1, 'b'));
+    CHECK(node_.log->saved().wait(node_.log->end()));
+    must(node_.cache->parts().checkpointer.move_redo_pointer({}));
+    node_.log->retention().set_archived(node_.log->end());
+    sleep_for(10ms);
+  }
+  ASSERT_TRUE(victim().logged);
+  const auto expected = contents();
+  const Path file = kept.folder() / kept.ending_at(victim().position)->name();
+  node_.crash();
+  must(rename_file(file, node_.dir.path() / "away"));
+  restart();
+  EXPECT_TRUE(fails_with(node_.cache->checkpoint(), ErrorCode::kCorrupt));
+  must(rename_file(node_.dir.path() / "away", file));
+  restart();
+  ASSERT_TRUE(node_.cache->pin(kVictim));
   EXPECT_EQ(contents(), expected);
 }
 
