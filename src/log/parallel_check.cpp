@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "runtime/fault.h"
-#include "runtime/task.h"
+#include "runtime/spare_task.h"
 
 namespace tideline {
 namespace {
@@ -36,9 +36,12 @@ std::size_t intact_prefix_in_parallel(ByteView bytes, Lsn start, const History& 
   std::vector<Task> helpers;
   for (std::size_t part = 0; part + 1 < threads; ++part) {
     starts[part + 1] = starts[part] + whole_prefix(bytes.substr(starts[part], bytes.size() / threads));
-    helpers.push_back(start_task("log-check", [&, part](const std::stop_token&) {
+    const auto check_part = [&, part](const std::stop_token&) {
       reached[part] = check(starts[part], starts[part + 1]);
-    }));
+    };
+    // Commits may be waiting for this log, and their sessions may hold all the tasks that there can be.
+    std::optional<Task> helper = start_spare_task("log-check", check_part);
+    helper ? helpers.push_back(*std::move(helper)) : check_part({});
   }
   reached.back() = check(starts.back(), bytes.size());
   helpers.clear();
