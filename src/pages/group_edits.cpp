@@ -122,13 +122,29 @@ void GroupEdits::spill(bool everything, Bytes& out) {
   forgotten_ = 0;
 }
 
-bool GroupEdits::inherit(const Piece& piece) {
-  forget(piece.forgotten);
-  make_room(piece.entries.size());
-  const bool whole = append_all(piece.entries);
+// From the newest back, so that what a later piece forgets is never stored, and memory is taken once.
+bool GroupEdits::inherit(std::span<const Piece> pieces) {
+  boost::container::small_vector<Entry, 256> newest_first;
+  GroupPages forgotten = 0;
+  std::size_t bytes = 0;
+  for (const Piece& piece : pieces | std::views::reverse) {
+    if (forgotten == ~GroupPages{0}) break;
+    const auto later = std::ssize(newest_first);
+    const auto add = [&](const Entry& entry, ByteView stored) {
+      if ((forgotten & bit_of(entry.edit.page)) != 0) return;
+      newest_first.push_back(entry);
+      bytes += stored.size();
+    };
+    if (!walk(piece.entries, group_, add)) return false;
+    std::reverse(newest_first.begin() + later, newest_first.end());
+    forgotten |= piece.forgotten;
+  }
+  forget(forgotten);
+  make_room(bytes);
+  for (const Entry& entry : newest_first | std::views::reverse) append(entry.edit, entry.position);
   spilled_ = entries_.size();
   forgotten_ = 0;
-  return whole;
+  return true;
 }
 
 void GroupEdits::continue_with(const GroupEdits& later) {

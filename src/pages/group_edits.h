@@ -57,8 +57,8 @@ class GroupEdits {
 
   // Appends a piece with what is new since the last one, or with everything.
   void spill(bool everything, Bytes& out);
-  // Takes a piece that was spilled before. False if it is malformed.
-  [[nodiscard]] bool inherit(const Piece& piece);
+  // Takes pieces that were spilled before, oldest first. False if one is malformed.
+  [[nodiscard]] bool inherit(std::span<const Piece> pieces);
   // Continues with what `later` gained and lost meanwhile.
   void continue_with(const GroupEdits& later);
 

@@ -3,6 +3,7 @@
 #include <bit>
 #include <map>
 
+#include "base/cache_lines.h"
 #include "base/checksum.h"
 #include "base/memory.h"
 #include "log/data_folder.h"
@@ -21,7 +22,8 @@ constexpr std::size_t kChunkBytes = kMiB;
 constexpr std::uint64_t kClasses = PendingEdits::kClasses;
 constexpr std::uint64_t kClassesPerFile = kClasses / PatchFiles::kUsualFiles;
 
-using Take = std::function<bool(const GroupEdits::Piece&)>;
+using Piece = GroupEdits::Piece;
+using Take = PendingEdits::Take;
 
 std::string name_of(std::uint32_t number) { return fmt::format("{:02}.patches", number); }
 
@@ -33,10 +35,11 @@ std::uint32_t first_unused(const std::vector<PatchFile>& files) {
   return number;
 }
 
-bool take_pieces(ByteView pieces, const Take& take) {
+template <class Visit>
+bool for_each_piece(ByteView pieces, Visit visit) {
   for (Decoder in(pieces); !in.finished();) {
-    const auto piece = GroupEdits::Piece::decode(in);
-    if (!piece || !take(*piece)) return false;
+    const auto piece = Piece::decode(in);
+    if (!piece || !visit(*piece)) return false;
   }
   return true;
 }
@@ -52,9 +55,14 @@ bool take_loose_edits(ByteView file, std::uint32_t expected, const Take& take) {
     group.append(*edit, position);
     Bytes piece;
     group.spill(false, piece);
-    if (!take_pieces(piece, take)) return false;
+    if (!for_each_piece(piece, [&](const Piece& one) { return take({&one, 1}); })) return false;
   }
   return true;
+}
+
+GroupPages pages_after(GroupPages pages, std::span<const Piece> pieces) {
+  for (const Piece& piece : pieces) pages = (pages & ~piece.forgotten) | piece.pages();
+  return pages;
 }
 
 Error damaged(const Path& folder, const PatchFile& file) {
@@ -78,62 +86,123 @@ std::uint32_t add_checksum(ByteView sealed, std::uint32_t earlier) {
   return crc32c(sealed.substr(sealed.size() - sizeof(std::uint32_t)), earlier);
 }
 
-// Threads first check envelopes and deal their pieces out by group. Then each takes its share, in order.
-bool take_envelopes(ByteView file, std::uint32_t expected, const Take& take) {
+std::optional<std::vector<ByteView>> envelopes_of(ByteView file, std::uint32_t expected) {
   std::vector<ByteView> envelopes;
   std::uint32_t checksum = 0;
   while (!file.empty()) {
     const auto payload = load<std::uint64_t>(file.data() + kLengthOffset);
-    if (payload > file.size() - kEnvelopeBytes) return false;
+    if (payload > file.size() - kEnvelopeBytes) return std::nullopt;
     envelopes.push_back(file.substr(0, payload + kEnvelopeBytes));
     checksum = add_checksum(envelopes.back(), checksum);
     file.remove_prefix(round_up_to_block(envelopes.back().size()));
   }
-  const std::size_t threads = std::min(cpu_count(), envelopes.size());
-  std::vector<std::vector<GroupEdits::Piece>> shares(envelopes.size() * threads);
-  const Result<> malformed = fail(ErrorCode::kCorrupt, "malformed");
-  const auto deal = [&](std::size_t index) -> Result<> {
-    const auto add = [&](const GroupEdits::Piece& piece) {
-      shares[index * threads + piece.group % threads].push_back(piece);
-      return true;
-    };
-    return take_pieces(TRY(kFormat.open(envelopes[index])), add) ? Result<>() : malformed;
-  };
-  const auto take_share = [&](std::size_t thread) -> Result<> {
-    for (std::size_t share = thread; share < shares.size(); share += threads) {
-      if (!std::ranges::all_of(shares[share], std::cref(take))) return malformed;
-    }
-    return {};
-  };
-  return checksum == expected && parallel_for("patch-reader", threads, envelopes.size(), deal) &&
-         parallel_for("patch-reader", threads, threads, take_share);
+  if (checksum != expected) return std::nullopt;
+  return envelopes;
 }
 
-// Reads each file while the one before is taken. Gives whether any is of version 1.
-Result<bool> read_all_patches(const Path& folder, const std::vector<PatchFile>& files, const Take& take,
-                              const std::stop_token& stop) {
-  if (files.empty()) return false;
-  const std::size_t most_bytes = std::ranges::max(files, {}, &PatchFile::bytes).bytes;
-  const std::array buffers{AlignedBuffer(most_bytes), AlignedBuffer(most_bytes)};
-  bool any_old = false;
-  const auto take_file = [&](std::size_t index) -> Result<> {
-    const ByteView bytes(buffers[index % 2].data(), files[index].bytes);
-    const bool old = load<std::uint32_t>(bytes.data() + kVersionOffset) == kLooseEdits.version;
-    any_old = any_old || old;
-    if (old ? take_loose_edits(bytes, files[index].checksum, take)
-            : take_envelopes(bytes, files[index].checksum, take))
-      return {};
-    return fail(damaged(folder, files[index]));
-  };
-  for (std::size_t next = 0; next <= files.size(); ++next) {
-    if (stop.stop_requested()) return fail(ErrorCode::kStopped, "the page cache is closing");
-    TRY(parallel_for("patch-reader", 2, 2, [&](std::size_t job) -> Result<> {
-      if (job == 0) return next > 0 ? take_file(next - 1) : Result<>();
-      return next < files.size() ? read_patches(folder, files[next], buffers[next % 2].span()) : Result<>();
-    }));
+// A group has a small piece in nearly every spill, and to visit it costs more than to take one. So this reads
+// a *wave* of files at a time, and hands each group all its pieces together. See journal/taking-log-in.md.
+class PatchReader {
+ public:
+  // Pieces of other groups than those that it `wants` may be left out.
+  using Wants = std::function<bool(std::uint64_t group)>;
+  PatchReader(const Control& control, std::vector<PatchFile> files, Take take, Wants wants = {})
+      : folder_(folder_of(control)),
+        files_(std::move(files)),
+        take_(std::move(take)),
+        wants_(std::move(wants)) {}
+
+  // Gives whether any file is of version 1.
+  Result<bool> run(const std::stop_token& stop = {}) {
+    if (files_.empty()) return false;
+    std::uint64_t total = 0;
+    for (const PatchFile& file : files_) total += file.bytes;
+    const AlignedBuffer buffer(
+        std::min(total, total / kWaves + std::ranges::max(files_, {}, &PatchFile::bytes).bytes));
+    threads_ = std::min({buffer.size() / kChunkBytes + 1, cpu_count(), PendingEdits::kMostInheritingThreads});
+    for (auto file = files_.begin(); file != files_.end();) {
+      if (stop.stop_requested()) return fail(ErrorCode::kStopped, "the page cache is closing");
+      std::vector<Loaded> wave;
+      for (ByteSpan room = buffer.span(); file != files_.end() && file->bytes <= room.size(); ++file) {
+        wave.push_back({&*file, room.first(file->bytes)});
+        room = room.subspan(file->bytes);
+      }
+      TRY(take_shares(TRY(deal(TRY(read(wave)))), *wave.back().file));
+    }
+    return any_old_;
   }
-  return any_old;
-}
+
+ private:
+  static constexpr std::size_t kWaves = 4;
+  static constexpr std::size_t kShares = 64;  // So many that each stays in a processor's cache.
+
+  struct Loaded {
+    const PatchFile* file;
+    ByteSpan bytes;
+  };
+  struct Envelope {
+    const PatchFile* file;
+    ByteView sealed;
+  };
+  using Shares = std::array<std::vector<Piece>, kShares>;  // By group.
+
+  Result<std::vector<Envelope>> read(std::span<const Loaded> wave) {
+    TRY(parallel_for("patch-reader", threads_, wave.size(), [&](std::size_t index) {
+      return read_patches(folder_, *wave[index].file, wave[index].bytes);
+    }));
+    std::vector<Envelope> all;
+    for (const auto& [file, bytes] : wave) {
+      if (load<std::uint32_t>(bytes.data() + kVersionOffset) == kLooseEdits.version) {
+        any_old_ = true;  // Then all are.
+        if (!take_loose_edits(view_of(bytes), file->checksum, take_)) return fail(damaged(folder_, *file));
+        continue;
+      }
+      const auto envelopes = envelopes_of(view_of(bytes), file->checksum);
+      if (!envelopes) return fail(damaged(folder_, *file));
+      for (const ByteView sealed : *envelopes) all.push_back({file, sealed});
+    }
+    return all;
+  }
+
+  // Leaves out the groups that a later file repeats in full.
+  Result<std::vector<Shares>> deal(const std::vector<Envelope>& envelopes) const {
+    std::vector<Shares> dealt(envelopes.size());
+    TRY(parallel_for("patch-reader", threads_, envelopes.size(), [&](std::size_t index) -> Result<> {
+      const PatchFile& file = *envelopes[index].file;
+      const auto add = [&](const Piece& piece) {
+        if (!PendingEdits::is_among_classes(piece.group, file.turn, files_.back().turn - file.turn) &&
+            (!wants_ || wants_(piece.group)))
+          dealt[index].at(piece.group % kShares).push_back(piece);
+        return true;
+      };
+      const auto pieces = kFormat.open(envelopes[index].sealed);
+      return pieces && for_each_piece(*pieces, add) ? Result<>() : fail(damaged(folder_, file));
+    }));
+    return dealt;
+  }
+
+  Result<> take_shares(const std::vector<Shares>& dealt, const PatchFile& last) const {
+    return parallel_for("patch-reader", threads_, kShares, [&](std::size_t share) -> Result<> {
+      std::vector<Piece> pieces;
+      for (const Shares& shares : dealt)
+        pieces.insert(pieces.end(), shares.at(share).begin(), shares.at(share).end());
+      std::ranges::stable_sort(pieces, {}, &Piece::group);
+      for (auto first = pieces.begin(), end = first; first != pieces.end(); first = end) {
+        for (; end != pieces.end() && end->group == first->group; ++end)
+          warm_lines(end->entries.substr(0, 4 * kCacheLineBytes));
+        if (!take_({first, end})) return fail(damaged(folder_, last));
+      }
+      return {};
+    });
+  }
+
+  const Path folder_;
+  const std::vector<PatchFile> files_;
+  const Take take_;
+  const Wants wants_;
+  std::size_t threads_ = 1;
+  bool any_old_ = false;
+};
 
 }  // namespace
 
@@ -141,16 +210,16 @@ PatchFiles::PatchFiles(const Control& control, PendingEdits& pending, FrameTable
     : control_(control), pending_(pending) {
   const auto inherit = [this, &table, files = control.state().patches](const std::stop_token& stop) {
     pending_.inherit([&](const Take& take) -> Result<> {
-      const auto note_and_take = [&](const GroupEdits::Piece& piece) {
+      const auto note_and_take = [&](std::span<const Piece> pieces) {
         // The files may be shorter, and a copy must know of the page.
-        if (const std::uint64_t first = piece.group * kGroupPages;
+        if (const std::uint64_t first = pieces.front().group * kGroupPages;
             first + kGroupPages > table.dirtied_page_count()) {
-          if (const GroupPages pages = piece.pages())
+          if (const GroupPages pages = pages_after(0, pieces))
             table.note_changed(PageId{first + std::bit_width(pages) - 1});
         }
-        return take(piece);
+        return take(pieces);
       };
-      start_over_ = TRY(read_all_patches(folder_of(control_), files, note_and_take, stop));
+      start_over_ = TRY(PatchReader(control_, files, note_and_take).run(stop));
       return {};
     });
   };
@@ -253,18 +322,18 @@ Result<> for_each_patch(const Control& control, std::span<const PageId> pages,
                         const std::function<void(const Edit&, Lsn)>& visit) {
   boost::unordered_flat_map<std::uint64_t, GroupEdits> groups;
   for (const PageId page : pages) groups.try_emplace(group_of(page), group_of(page));
-  const auto take = [&](const GroupEdits::Piece& piece) {
-    const auto group = groups.find(piece.group);
-    return group == groups.end() || group->second.inherit(piece);
+  const auto wants = [&](std::uint64_t group) { return groups.contains(group); };
+  const auto take = [&](std::span<const Piece> pieces) {
+    return !wants(pieces.front().group) || groups.at(pieces.front().group).inherit(pieces);
   };
-  TRY(read_all_patches(folder_of(control), control.state().patches, take, {}));
+  TRY(PatchReader(control, control.state().patches, take, wants).run());
   for (const PageId page : pages) groups.at(group_of(page)).for_each(page, visit);
   return {};
 }
 
 Result<> check_patch_file(const Control& control, const PatchFile& file) {
-  const Result<bool> read =
-      read_all_patches(folder_of(control), {file}, [](const GroupEdits::Piece&) { return true; }, {});
+  const auto take = [](std::span<const Piece>) { return true; };
+  const Result<bool> read = PatchReader(control, {file}, take, [](std::uint64_t) { return false; }).run();
   // One that no longer counts may have been used again.
   if (read || std::ranges::count(control.state().patches, file) == 0) return {};
   return fail(read.error());
@@ -273,13 +342,14 @@ Result<> check_patch_file(const Control& control, const PatchFile& file) {
 Result<> add_patched_pages(const Control& control, std::vector<PageId>& pages) {
   Mutex mutex;
   std::map<std::uint64_t, GroupPages> groups;
-  const auto take = [&](const GroupEdits::Piece& piece) {
-    const GroupPages patched = piece.pages();
-    const std::lock_guard lock(mutex);
-    groups[piece.group] = (groups[piece.group] & ~piece.forgotten) | patched;
+  const auto take = [&](std::span<const Piece> pieces) {
+    std::unique_lock lock(mutex);
+    GroupPages& patched = groups[pieces.front().group];
+    lock.unlock();
+    patched = pages_after(patched, pieces);
     return true;
   };
-  TRY(read_all_patches(folder_of(control), control.state().patches, take, {}));
+  TRY(PatchReader(control, control.state().patches, take).run());
   for (const auto& [group, patched] : groups)
     for_each_page(group, patched, [&](PageId page) { pages.push_back(page); });
   sort_and_deduplicate(pages);

@@ -4,6 +4,8 @@
 #include <boost/container/static_vector.hpp>
 #include <shared_mutex>
 
+#include "runtime/task.h"
+
 namespace tideline {
 namespace {
 
@@ -285,7 +287,7 @@ Result<Lsn> PendingEdits::spill(std::uint64_t first, std::uint64_t count, Bytes&
   Lsn reach;
   for (std::size_t index = 0; index < kStripes; ++index) {
     Stripe& stripe = stripes_[index];
-    const bool everything = (index + kClasses - first % kClasses) % kClasses < count;
+    const bool everything = classes_between(first, index) < count;
     std::unique_lock lock(stripe.latch);
     if (std::exchange(stripe.news, 0) == 0 && !everything) continue;
     for (auto entry = stripe.groups.begin(); entry != stripe.groups.end();) {
@@ -309,17 +311,22 @@ Result<Lsn> PendingEdits::spill(std::uint64_t first, std::uint64_t count, Bytes&
 
 void PendingEdits::inherit(const Source& source) {
   std::vector<Stripe> earlier(kStripes);
-  const Result<> read = source([&](const GroupEdits::Piece& piece) {
-    Stripe& stripe = earlier[stripe_of(piece.group)];
+  const Result<> read = source([&](std::span<const GroupEdits::Piece> pieces) {
+    const std::uint64_t number = pieces.front().group;
+    Stripe& stripe = earlier[stripe_of(number)];
     std::unique_lock lock(stripe.latch);
-    std::unique_ptr<GroupEdits>& entry = stripe.groups[piece.group];
-    if (!entry) entry = std::make_unique<GroupEdits>(piece.group);
+    std::unique_ptr<GroupEdits>& entry = stripe.groups[number];
+    if (!entry) entry = std::make_unique<GroupEdits>(number);
     GroupEdits& group = *entry;
     lock.unlock();
-    return group.inherit(piece);
+    return group.inherit(pieces);
   });
   if (!read) failure_ = read.error();
-  for (std::size_t index = 0; read && index < kStripes; ++index) {
+  // Replay has gone on meanwhile, on several threads, and one would hardly catch up with them.
+  constexpr std::size_t kBytesWorthAThread = kMiB;
+  const std::size_t threads =
+      std::min({memory() / kBytesWorthAThread + 1, cpu_count(), kMostInheritingThreads});
+  (void)parallel_for("patch-reader", threads, read ? kStripes : 0, [&](std::size_t index) -> Result<> {
     const std::lock_guard lock(stripes_[index].latch);
     for (auto& [number, group] : earlier[index].groups) {
       if (group->pages() == 0) continue;
@@ -328,7 +335,8 @@ void PendingEdits::inherit(const Source& source) {
       account(later ? later->memory() : 0, group->memory());
       later = std::move(group);
     }
-  }
+    return {};
+  });
   inheriting_ = 0;
   futex_wake(&inheriting_);
 }

@@ -33,6 +33,8 @@ class PendingEdits {
  public:
   // The groups fall into this many classes, which take turns to be spilled whole.
   static constexpr std::uint64_t kClasses = 1024;
+  // More would only contend for the heap's growth.
+  static constexpr std::size_t kMostInheritingThreads = 8;
 
   // Sole access to one page's edits, while it lives.
   class Slot {
@@ -106,8 +108,13 @@ class PendingEdits {
   // `drain` in between. Gives a position that no edit in them is past.
   [[nodiscard]] Result<Lsn> spill(std::uint64_t first, std::uint64_t count, Bytes& out,
                                   const std::function<Result<>()>& drain);
-  // Calls `take` with each piece that was spilled before the cache opened, and with each group's in order.
-  using Source = std::function<Result<>(const std::function<bool(const GroupEdits::Piece&)>& take)>;
+  [[nodiscard]] static bool is_among_classes(std::uint64_t group, std::uint64_t first, std::uint64_t count) {
+    return classes_between(first, stripe_of(group)) < count;
+  }
+  // Gets some pieces of one group, oldest first.
+  using Take = std::function<bool(std::span<const GroupEdits::Piece>)>;
+  // Calls `take` with what was spilled before the cache opened, and with each group's in order.
+  using Source = std::function<Result<>(const Take& take)>;
   // Call it once. Meanwhile edits may be appended and forgotten. All else must await_inherited() first.
   void inherit(const Source& source);
   [[nodiscard]] Result<> await_inherited() const;
@@ -118,6 +125,9 @@ class PendingEdits {
 
   [[nodiscard]] static std::size_t stripe_of(std::uint64_t group) { return group * 0x9E3779B97F4A7C15 >> 54; }
   static_assert(kStripes == 1U << (64 - 54));
+  [[nodiscard]] static std::uint64_t classes_between(std::uint64_t first, std::size_t stripe) {
+    return (stripe + kClasses - first % kClasses) % kClasses;
+  }
 
   struct Found {
     PageId page;
