@@ -9,15 +9,21 @@ constexpr Duration kFullDiskRetry = 50ms;
 constexpr Duration kHorizonRetry = 2ms;
 constexpr std::uint64_t kLargestAppendBytes = 12 * kMiB;  // Enough for the log to use several threads.
 constexpr std::uint64_t kBytesForEachMoved = 8;
+constexpr std::size_t kUsualRecordBytes = kMostValueRecordBytes;  // At most.
+constexpr std::uint64_t kLeastRoomBytes = kMiB;  // Any log's buffer takes this much without a flush.
 
 }  // namespace
 
 Result<> Assembler::deliver(stream::Chunk chunk, ByteView bytes, const std::stop_token& stop,
                             const std::function<Lsn()>& horizon) {
   const Lsn end = chunk.start + bytes.size();
+  const bool has_room =
+      end < log_.flushed().get() + kLeastRoomBytes && (!horizon || end + kMaxRecordBytes <= horizon());
   std::unique_lock lock(mutex_);
   CHECK(end <= window_end());
   const Lsn before = next_;
+  if (has_room && bytes.size() >= 2 * kUsualRecordBytes && chunk.start == before && !appending_)
+    TRY(append_directly(lock, bytes, stop));
   fill_gaps(lock, chunk.start, bytes);
   if (chunk.ends_at_record != 0) record_end_ = std::max(record_end_, end);
   for (Waiter* waiter : waiters_) {
@@ -32,6 +38,35 @@ Result<> Assembler::deliver(stream::Chunk chunk, ByteView bytes, const std::stop
     lock.lock();
   }
   start_over();
+  appending_ = false;
+  return {};
+}
+
+// On a node that keeps up, the next chunk need not pass through the window. What this leaves of it does, and
+// so meets any error again.
+Result<> Assembler::append_directly(std::unique_lock<Mutex>& lock, ByteView bytes,
+                                    const std::stop_token& stop) {
+  const Lsn start = next_;
+  appending_ = true;
+  if (appended_.load() < start) {  // A record begins in the window.
+    fill_gaps(lock, start, bytes.substr(0, kUsualRecordBytes));
+    lock.unlock();
+    TRY(append(start + kUsualRecordBytes, {}, {}, stop));
+    lock.lock();
+  }
+  if (const Lsn from = appended_; from >= start && filling_.empty() && !stop.stop_requested()) {
+    const ByteView rest = bytes.substr(from.bytes_since(start));
+    const auto claim = filling_.insert(filling_.end(), {from, from + rest.size()});
+    lock.unlock();
+    (void)log_.receive(from, rest.substr(0, whole_prefix(rest)));
+    lock.lock();
+    const Lsn until = log_.end();
+    while (next_.load() < until) note_arrival({next_, std::min(find_gap(next_).until, until)});
+    appended_ = until;
+    filling_.erase(claim);
+    filled_.notify_all();
+    start_over();
+  }
   appending_ = false;
   return {};
 }

@@ -2,7 +2,7 @@
 //
 // Chunks may overlap or come twice. They wait in a window ahead of the log, from where they can be passed on
 // at once. Whoever closes the first gap appends, so nobody waits for another's network, and only one for the
-// disk.
+// disk. A chunk that is next in line goes straight to the log, while that has room.
 #pragma once
 
 #include <functional>
@@ -53,7 +53,8 @@ class Assembler {
     CondVar arrived;
   };
 
-  // These four require mutex_.
+  // These five require mutex_.
+  Result<> append_directly(std::unique_lock<Mutex>& lock, ByteView bytes, const std::stop_token& stop);
   void fill_gaps(std::unique_lock<Mutex>& lock, Lsn start, ByteView bytes);
   [[nodiscard]] LogRange find_gap(Lsn position) const;
   void note_arrival(LogRange range);
