@@ -182,6 +182,7 @@ class SegmentedLog final : public Log {
     }
     TRY(adopt(before.branch(timeline, end())));
     keeper_.page_growth().forget_positions();
+    unforged_from_ = Lsn::max();
     TRY(fault_point("log.before_timeline_record"));
     const Lsn started = append(RecordKind::kTimelineStart, bytes_of(wall_now()));
     TRY(drain());
@@ -220,6 +221,23 @@ class SegmentedLog final : public Log {
       return to == written ? to.bytes_since(from) : whole_prefix({into.data(), to.bytes_since(from)});
     }
     return read_verified(from, limit, into.first(to.bytes_since(from)));
+  }
+
+  Result<std::size_t> skim(Lsn from, Lsn limit, ByteSpan into, const Omits& omits) override {
+    const Lsn to = std::min({limit, flushed_.get(), from + into.size()});
+    if (from < unforged_from_.load() || to <= from || from < start()) return read(from, limit, into);
+    std::size_t size = 0;
+    ring_.lend(from, to, [&](ByteView bytes) {
+      std::size_t done = 0;
+      const auto copy_until = [&](std::size_t end) { bytes.copy(into.data() + done, end - done, done); };
+      size = for_each_bulky_record(bytes, from, [&](const Record& record) {
+        if (record.edits.size() <= kHeadBytes || !omits(record)) return;
+        copy_until(record.end.bytes_since(from) - record.edits.size() + kHeadBytes);
+        done = record.end.bytes_since(from);
+      });
+      copy_until(size);
+    });
+    return size > 0 ? size : read(from, limit, into);
   }
 
   Result<> read_raw(Lsn from, ByteSpan into) override {
@@ -270,7 +288,13 @@ class SegmentedLog final : public Log {
   std::size_t copy_intact(ByteView bytes, const History& history) {
     const Lsn start = end();
     ring_.await_room(start + bytes.size());
-    return intact_prefix_in_parallel(bytes, start, history, std::bind_front(&LogRing::copy_in, &ring_));
+    if (unforged_from_.load() == Lsn::max()) unforged_from_ = start;
+    return intact_prefix_in_parallel(bytes, start, history, [&](Lsn at, ByteView records) {
+      ring_.copy_in(at, records);
+      for_each_bulky_record(records, at, [&](const Record& record) {
+        if (record_ending_at(record.edits, record.end, history)) raise_to(unforged_from_, record.end);
+      });
+    });
   }
 
   std::unexpected<Error> gone(Lsn from) const {
@@ -323,6 +347,7 @@ class SegmentedLog final : public Log {
 
   void continue_at(Lsn end, ByteView block) {
     ring_.reset(end, block);
+    unforged_from_ = Lsn::max();
     saved_.reset(std::min(saved_.get(), end));
     flushed_.reset(end);
     written_.reset(end);
@@ -429,6 +454,8 @@ class SegmentedLog final : public Log {
   std::unique_ptr<Segments> segments_;
   LogRing ring_;
   Timeline timeline_;  // Changes only while nobody appends.
+  // All log from here on was received, and searched for forged records while it was in the processor's cache.
+  std::atomic<Lsn> unforged_from_ = Lsn::max();
   alignas(64) Watermark written_;
   Watermark flushed_;
   Watermark saved_;

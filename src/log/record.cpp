@@ -1,9 +1,12 @@
 #include "log/record.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cstring>
 #include <utility>
 
+#include "base/cache_lines.h"
 #include "base/checksum.h"
 
 namespace tideline {
@@ -20,6 +23,7 @@ struct RecordHeader {
 static_assert(sizeof(RecordHeader) == 8 && kMaxRecordBytes < (1U << 19));
 
 constexpr std::size_t kLongPayload = (1U << 10) - 1;
+constexpr std::size_t kLeastBulkyBytes = 2 * kKiB;
 
 std::uint32_t checksum_of(ByteView record, Lsn start, Timeline timeline) {
   const std::uint64_t mixed = (start.offset() ^ timeline.id) * 0x9E3779B97F4A7C15 + timeline.number;
@@ -34,6 +38,20 @@ std::size_t leading_size(ByteView bytes) {
   return size >= sizeof(RecordHeader) && size <= std::min(bytes.size(), kMaxRecordBytes) ? size : 0;
 }
 
+// Gives the length of the whole records, and calls `on_bulky` with the offset and size of the large ones.
+template <class OnBulky>
+std::size_t walk_by_sizes(ByteView records, OnBulky on_bulky) {
+  std::size_t length = 0;
+  while (const std::size_t size = leading_size(records.substr(length))) {
+    if (size >= kLeastBulkyBytes) {
+      warm_lines(records.substr(length + size, kKiB));  // The processor does not foresee such a leap.
+      on_bulky(length, size);
+    }
+    length += size;
+  }
+  return length;
+}
+
 std::optional<Record> parse(ByteView bytes, Lsn start) {
   const std::size_t size = leading_size(bytes);
   if (size == 0) return std::nullopt;
@@ -46,6 +64,34 @@ std::optional<Record> parse(ByteView bytes, Lsn start) {
   return Record{kind, start, start + size, payload, in.rest()};
 }
 
+#ifdef __x86_64__
+[[gnu::target("avx2")]] bool holds_countdown(const char* first, std::uint8_t high) {
+  using Lanes = std::uint8_t __attribute__((vector_size(32)));
+  Lanes low{31, 30, 29, 28, 27, 26, 25, 24, 23, 22, 21, 20, 19, 18, 17, 16,
+            15, 14, 13, 12, 11, 10, 9,  8,  7,  6,  5,  4,  3,  2,  1,  0};
+  decltype(low == high) hits{};
+#pragma GCC unroll 8
+  for (int at = 224; at >= 0; at -= 32, low += 32) {
+    Lanes one;
+    Lanes next;
+    std::memcpy(&one, first + at, sizeof one);
+    std::memcpy(&next, first + at + 1, sizeof next);
+    hits |= (one == low) & (next == high);
+  }
+  const auto words = std::bit_cast<std::array<std::uint64_t, 4>>(hits);
+  return (words[0] | words[1] | words[2] | words[3]) != 0;
+}
+#endif
+
+// False only if none of 256 places holds a size that counts down with it: 255 and `high` at the first, and 0
+// and `high` at the last.
+bool may_hold_countdown([[maybe_unused]] const char* first, [[maybe_unused]] std::uint8_t high) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) return holds_countdown(first, high);
+#endif
+  return true;
+}
+
 // Calls `accept` with each record of pages that ends with `bytes`, shortest first, until it gives true.
 template <class Accept>
 bool search_backwards(ByteView bytes, Accept accept) {
@@ -56,6 +102,7 @@ bool search_backwards(ByteView bytes, Accept accept) {
   // The size's second byte is the same for 256 places in a row, so the library's search finds those to try.
   for (std::size_t high = 0; high * 256 <= most && most >= sizeof(RecordHeader); ++high) {
     const char* const first = end - std::min(most, high * 256 + 255) + kHighAt;
+    if (high > 0 && high * 256 + 255 <= most && !may_hold_countdown(first - 1, high)) continue;
     const char* at = end - std::max(sizeof(RecordHeader), high * 256) + kHighAt + 1;
     while ((at = static_cast<const char*>(memrchr(first, static_cast<int>(high), at - first))) != nullptr) {
       const auto size = static_cast<std::size_t>(end - at) + kHighAt;
@@ -111,9 +158,7 @@ void encode_record(ByteSpan out, Lsn start, Timeline timeline, RecordKind kind, 
 }
 
 std::size_t whole_prefix(ByteView records) {
-  std::size_t length = 0;
-  while (const std::size_t size = leading_size(records.substr(length))) length += size;
-  return length;
+  return walk_by_sizes(records, [](std::size_t, std::size_t) {});
 }
 
 std::size_t intact_prefix(ByteView bytes, Lsn start, const History& history) {
@@ -143,6 +188,14 @@ std::optional<Record> record_ending_at(ByteView bytes, Lsn end, const History& h
     return found.has_value();
   });
   return found;
+}
+
+std::size_t for_each_bulky_record(ByteView records, Lsn start,
+                                  const std::function<void(const Record&)>& visit) {
+  return walk_by_sizes(records, [&](std::size_t offset, std::size_t size) {
+    const std::optional<Record> record = parse(records.substr(offset), start + offset);
+    if (record && size <= kMostValueRecordBytes) visit(*record);
+  });
 }
 
 bool may_end_with_record(ByteView bytes) {

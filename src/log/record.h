@@ -67,6 +67,9 @@ std::size_t intact_prefix(ByteView bytes, Lsn start, const History& history);
 
 // A record of at most this size can be found by its end alone, and so can stand for a large value's page.
 inline constexpr std::size_t kMostValueRecordBytes = 8704;
+// As whole_prefix(), and calls `visit` with each record of a size that is usual for those.
+std::size_t for_each_bulky_record(ByteView records, Lsn start,
+                                  const std::function<void(const Record&)>& visit);
 // The shortest intact record of `history` with which `bytes` end. They end at `end`.
 std::optional<Record> record_ending_at(ByteView bytes, Lsn end, const History& history);
 // Whether `bytes` end with what is a record but for its checksum. A client could forge that in a value, and

@@ -64,6 +64,11 @@ bool LogRing::copy_out(Lsn from, ByteSpan into) {
   return true;
 }
 
+void LogRing::lend(Lsn from, Lsn to, const std::function<void(ByteView)>& use) {
+  const std::shared_lock lock(floor_latch_);
+  if (from >= floor_) use(view(from, to)[0]);
+}
+
 Reservation LogRing::reserve(std::size_t bytes) {
   const Lsn start(end_.fetch_add(bytes));
   await_room(start + bytes);

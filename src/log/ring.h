@@ -38,6 +38,8 @@ class LogRing {
 
   // False if the ring has moved past `from`.
   [[nodiscard]] bool copy_out(Lsn from, ByteSpan into);
+  // Shows `use` as much of that stretch as lies in one piece, or nothing. It must not wait.
+  void lend(Lsn from, Lsn to, const std::function<void(ByteView)>& use);
 
   // The rest is for the flusher.
 

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "base/bytes.h"
-#include "base/ids.h"
+#include "log/record.h"
 
 namespace tideline {
 
@@ -14,6 +13,14 @@ class LogSource {
   // at or before `limit`, and gives their length: 0 only if the source ends at `from` or no record
   // ends by `limit`. kNotFound when the source no longer has `from`, kCorrupt on damage.
   [[nodiscard]] virtual Result<std::size_t> read(Lsn from, Lsn limit, ByteSpan into) = 0;
+
+  // As read(), but it may ask `omits` about records that end with no forged one. Where that agrees, `into`
+  // gets only the first kHeadBytes of the record's edits, and keeps what it held in place of the rest.
+  using Omits = std::function<bool(const Record&)>;
+  [[nodiscard]] virtual Result<std::size_t> skim(Lsn from, Lsn limit, ByteSpan into, const Omits& /*omits*/) {
+    return read(from, limit, into);
+  }
+  static constexpr std::size_t kHeadBytes = 16;
 };
 
 }  // namespace tideline

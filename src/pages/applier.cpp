@@ -58,11 +58,14 @@ Result<> Applier::apply(std::span<const LoggedEdit> edits) {
 // could then free that log. Replay goes on without: the pages' writer tries again.
 Result<> Applier::start_page(const LoggedEdit& logged, bool& has_room) {
   const PageId id = logged.edit.page;
-  const bool is_value = parts_.logged.suits(logged);
+  const bool is_value = logged.omitted || parts_.logged.suits(logged);
   if (has_room && !vacates(logged.edit)) has_room = parts_.take_room(id, is_value).has_value();
   // Only in a frame does a page cease to count as torn.
   if (is_value && parts_.logged.replay_without_frame(logged) && !parts_.loader.torn(id)) return {};
-  apply_to_frame(TRY(parts_.table.find_or_add(id)), logged, is_value);
+  LoggedEdit whole = logged;
+  Bytes runs;
+  if (logged.omitted) whole.edit.runs = runs = TRY(parts_.logged.read_runs(logged));
+  apply_to_frame(TRY(parts_.table.find_or_add(id)), whole, is_value);
   return {};
 }
 

@@ -33,6 +33,7 @@ struct LoggedEdit {
   Edit edit;
   Lsn record_start;
   Lsn record_end;
+  bool omitted = false;  // It is a large value, and the bytes of its runs were left in the log.
 };
 
 // Inline, since sorting a log does little else.

@@ -1,6 +1,15 @@
 #include "pages/logged_pages.h"
 
 namespace tideline {
+namespace {
+
+bool fills_with_value(const Edit& edit) {
+  Decoder first_run(edit.runs);
+  return edit.clears && first_run.get<std::uint16_t>() == 0 &&
+         first_run.get_sized().starts_with(kLargeValueMark);
+}
+
+}  // namespace
 
 LoggedPages::LoggedPages(KeptLog& kept, Log& log, PageFiles& files, FrameTable& table, PendingEdits& pending,
                          const CachePosition& position)
@@ -11,10 +20,25 @@ LoggedPages::LoggedPages(KeptLog& kept, Log& log, PageFiles& files, FrameTable& 
 LoggedPages::~LoggedPages() { kept_.set_owner(nullptr); }
 
 bool LoggedPages::suits(const LoggedEdit& logged) const {
-  if (!logged.edit.clears) return false;
-  Decoder first_run(logged.edit.runs);
-  return first_run.get<std::uint16_t>() == 0 && first_run.get_sized().starts_with(kLargeValueMark) &&
+  return fills_with_value(logged.edit) &&
          kept_.can_keep(logged.record_start, logged.record_end, logged.edit.runs);
+}
+
+bool LoggedPages::needs_no_bytes_of(const Record& record) const {
+  Decoder edits(record.edits);
+  const std::optional<Edit> edit = Edit::decode(edits);
+  return in_use() && record.kind == RecordKind::kPages && edit && edits.finished() && fills_with_value(*edit);
+}
+
+Result<Bytes> LoggedPages::read_runs(const LoggedEdit& omitted) const {
+  Bytes runs;
+  TRY(kept_.read({&omitted.record_end, 1}, Urgency::kCatchingUp, [&](std::size_t, const Record& record) {
+    if (record.start == omitted.record_start)
+      runs = record.edits.substr(record.edits.size() - omitted.edit.runs.size());
+  }));
+  if (runs.empty())
+    return fail(ErrorCode::kCorrupt, "the log is damaged at {}; resync this node", omitted.record_start);
+  return runs;
 }
 
 // Replay may read another log than this node's.

@@ -21,6 +21,11 @@ class LoggedPages final : public RecordOwner {
   [[nodiscard]] bool in_use() const { return kept_.keeps_records(); }
   // Whether the record could stand for the page that this edit leaves.
   [[nodiscard]] bool suits(const LoggedEdit& logged) const;
+  // Whether replay may omit the bytes of this record, which is small enough to keep and ends with no forged
+  // one.
+  [[nodiscard]] bool needs_no_bytes_of(const Record& record) const;
+  // For when it needs them after all.
+  [[nodiscard]] Result<Bytes> read_runs(const LoggedEdit& omitted) const;
 
   // Makes a frame clean without a write, if a saved record stands for it. It waits for no other writer.
   [[nodiscard]] bool clean(const PagePin& pin);

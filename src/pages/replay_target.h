@@ -17,6 +17,8 @@ class ReplayTarget {
 
   // Waits until checkpoints let replay go on from `position`, and gives how far it may go.
   [[nodiscard]] Lsn admit(Lsn position, const std::stop_token& stop) const;
+  // For LogSource::skim() of that source.
+  [[nodiscard]] bool may_omit(const LogSource& source, const Record& record) const;
   // Before any edit up to `end` is applied.
   void note_dispatched(Lsn end) const;
   void note_caught_up() const;

@@ -25,6 +25,7 @@ struct Batch {
   AlignedBuffer records{kBatchBytes};
   Lsn start;
   Lsn end;
+  std::vector<Lsn> omitted;                     // The starts of records whose large values were not copied.
   std::vector<std::vector<LoggedEdit>> shares;  // One for each worker.
   enum class State : std::uint8_t { kRead, kDealing, kDealt, kMalformed } state = State::kRead;
   std::size_t unfinished_shares = 0;
@@ -73,7 +74,7 @@ class ParallelReplayer final : public Replayer {
       Batch* batch = free_batch();
       if (batch == nullptr) return {};
       TRY(fault_point("replay.batch"));
-      const std::size_t size = TRY(source_.read(next, std::min(limit, admitted), batch->records.span()));
+      const std::size_t size = TRY(read(*batch, next, std::min(limit, admitted)));
       if (size == 0) {  // The limit is inside a record, or ahead of the source.
         if (!sleep_for(kGatherTime, stop)) break;
         continue;
@@ -90,6 +91,15 @@ class ParallelReplayer final : public Replayer {
     return {};
   }
 
+  Result<std::size_t> read(Batch& batch, Lsn from, Lsn limit) {
+    batch.omitted.clear();
+    return source_.skim(from, limit, batch.records.span(), [&](const Record& record) {
+      if (!target_.may_omit(source_, record)) return false;
+      batch.omitted.push_back(record.start);
+      return true;
+    });
+  }
+
   // Starts over at the first batch whenever all are free, so a node that keeps up touches only that.
   Batch* free_batch() {
     std::unique_lock lock(mutex_);
@@ -102,10 +112,14 @@ class ParallelReplayer final : public Replayer {
     for (auto& share : batch.shares) share.clear();
     std::size_t edits = 0;
     RecordCursor cursor({batch.records.data(), batch.end.bytes_since(batch.start)}, batch.start);
+    auto next_omitted = batch.omitted.begin();
     while (const std::optional<Record> record = cursor.next()) {
+      const bool omitted = next_omitted != batch.omitted.end() && *next_omitted == record->start;
+      if (omitted) ++next_omitted;
       TRY(for_each_edit(record->edits, [&](const Edit& edit) {
         const std::uint64_t mixed = group_of(edit.page) * 0x9E3779B97F4A7C15 >> 32;
-        batch.shares[mixed * batch.shares.size() >> 32].push_back({edit, record->start, record->end});
+        batch.shares[mixed * batch.shares.size() >> 32].push_back(
+            {edit, record->start, record->end, omitted});
         ++edits;
       }));
     }

@@ -121,8 +121,41 @@ TEST_F(Logged, AValueThatEndsWithAForgedRecordIsWrittenInItsPlace) {
   const auto expected = contents();
   checkpoint(node_);
   EXPECT_FALSE(victim().logged);
+
+  TestStorage standby(kOnlyAskedCheckpoints);
+  standby.follow(node_);
+  standby.catch_up_with(node_);
+  checkpoint(standby);
+  EXPECT_FALSE(must(files_of(standby).version_of(kVictim)).logged);
+  standby.crash();
+  EXPECT_EQ(contents_of(*standby.cache, kAll.count), expected);
   restart();
   EXPECT_EQ(contents(), expected);
+}
+
+TEST_F(Logged, ReplayReplacesValuesThatAStandbyHasInFrames) {
+  TestStorage standby(kOnlyAskedCheckpoints);
+  standby.follow(node_);
+  for (const char filler : {'a', 'b', 'c'}) {
+    fill(filler);
+    standby.catch_up_with(node_);
+    EXPECT_EQ(contents_of(*standby.cache, kAll.count), contents());
+  }
+}
+
+TEST_F(Logged, OnlyReceivedValuesAreLeftOutOfASkim) {
+  TestStorage standby(kOnlyAskedCheckpoints);
+  standby.follow(node_);
+  const Lsn start = node_.log->end();
+  for (const char filler : {'a', 'b', 'c'}) put(kVictim, value_of(0, filler));
+  standby.catch_up_with(node_);
+  for (TestStorage* node : {&standby, &node_}) {
+    Bytes bytes(kMaxRecordBytes, '\0');
+    const auto omits = [](const Record& record) { return record.edits.ends_with('b'); };
+    EXPECT_EQ(start + must(node->log->skim(start, Lsn::max(), bytes, omits)), node_.log->end());
+    EXPECT_TRUE(bytes.contains(value_of(0, 'a')) && bytes.contains(value_of(0, 'c')));
+    EXPECT_EQ(bytes.contains(Bytes(100, 'b')), node == &node_);
+  }
 }
 
 TEST_F(Logged, ADamagedRecordIsNeverServedAndItsPageIsMendedInPlace) {
