@@ -31,20 +31,13 @@ std::size_t intact_prefix_in_parallel(ByteView bytes, Lsn start, const History& 
   if (threads < 2) return check(0, bytes.size());
 
   // The parts are cut by lengths that are not verified yet. So each counts only if all before it are intact.
-  std::vector<std::size_t> starts(threads);
-  std::vector<std::size_t> reached(threads);
-  std::vector<Task> helpers;
-  for (std::size_t part = 0; part + 1 < threads; ++part) {
+  std::vector<std::size_t> starts(threads + 1, bytes.size());
+  starts.front() = 0;
+  for (std::size_t part = 0; part + 1 < threads; ++part)
     starts[part + 1] = starts[part] + whole_prefix(bytes.substr(starts[part], bytes.size() / threads));
-    const auto check_part = [&, part](const std::stop_token&) {
-      reached[part] = check(starts[part], starts[part + 1]);
-    };
-    // Commits may be waiting for this log, and their sessions may hold all the tasks that there can be.
-    std::optional<Task> helper = start_spare_task("log-check", check_part);
-    helper ? helpers.push_back(*std::move(helper)) : check_part({});
-  }
-  reached.back() = check(starts.back(), bytes.size());
-  helpers.clear();
+  std::vector<std::size_t> reached(threads);
+  run_with_spare_tasks("log-check", threads,
+                       [&](std::size_t part) { reached[part] = check(starts[part], starts[part + 1]); });
   std::size_t last = 0;
   while (last + 1 < threads && reached[last] == starts[last + 1]) ++last;
   return reached[last];
