@@ -15,6 +15,7 @@
 #include "repo/store/names.h"
 #include "repo/upkeep/expire.h"
 #include "repo/upkeep/inspection.h"
+#include "repo/upkeep/long_keep.h"
 
 namespace tideline::cli {
 namespace {
@@ -31,6 +32,9 @@ struct BackupFlags {
   repo::BackupRequest request;
   std::uint64_t keep = 0;
   std::string grace;
+  std::string keep_monthly;
+  std::string log_keep;
+  bool release = false;
   std::string pin;
   bool dry_run = false;
   TargetFlags target;
@@ -54,6 +58,7 @@ void print_table(const repo::Inspection& seen) {
     const std::string state =
         seen.why_broken(backup)                      ? paint(Colour::kRed, "broken")
         : backup.abandoned_by(seen.overview.history) ? paint(Colour::kYellow, "abandoned")
+        : seen.cold.contains(backup.id)              ? paint(Colour::kYellow, "cold")
         : complete                                   ? paint(Colour::kGreen, "complete")
                    : paint(backup.state == BackupState::kFailed ? Colour::kRed : Colour::kYellow,
                            name_of(backup.state));
@@ -72,7 +77,11 @@ void print_table(const repo::Inspection& seen) {
     } else if (backup.abandoned_by(seen.overview.history)) {
       fmt::print("{}: its history was given up; it restores with --timeline {}\n", backup.id,
                  backup.timeline.number);
+    } else if (backup.outlives_log) {
+      fmt::print("{0}: outlives the log; {1}it restores to its end mark, with --backup {0}\n", backup.id,
+                 seen.cold.contains(backup.id) ? "once fetched back from cold storage, " : "");
     }
+    if (backup.kept_by_hand) fmt::print("{}: kept by hand\n", backup.id);
   }
 }
 
@@ -123,6 +132,7 @@ Result<> list(const BackupFlags& flags) {
     for (const BackupInfo& backup : seen.overview.backups) {
       Json& json = all.emplace_back(json_of(backup));
       json["abandoned"] = backup.abandoned_by(seen.overview.history);
+      json["cold"] = seen.cold.contains(backup.id);
       for (const repo::Pin& pin : seen.pins) {
         if (backup.start >= pin.from) json["pins"].push_back(pin.name());
       }
@@ -150,14 +160,51 @@ Result<> unpin(const BackupFlags& flags) {
   return {};
 }
 
+Result<> keep(const BackupFlags& flags) {
+  const Config config = TRY(flags.repo.load());
+  const auto repository = TRY(open_repository(config));
+  const std::string& id = flags.request.id;
+  if (flags.release) {
+    TRY(repo::release_backup(*repository, id, interruption()));
+    fmt::print("Backup {} is no longer kept by hand in {}. The next expiry may take it.\n", id, config.repo);
+    if (flags.repo.url.empty() && !config.second_repo.empty())
+      fmt::print("The second repository keeps it until you repeat this with --second.\n");
+    return {};
+  }
+  const BackupInfo backup = TRY(repo::keep_backup(*repository, id, interruption()));
+  fmt::print("Backup {} is kept until you release it. Once the later log has expired, it restores to {}.\n",
+             id, backup.end);
+  return {};
+}
+
+// What the flags do not say comes from the shard's settings.
+Result<repo::Keep> wanted_by(const BackupFlags& flags, const Config& shard) {
+  Config own = flags.repo.second ? shard.for_second() : shard;
+  const SettingValues of_second = shard.for_second().shared_values();
+  for (const auto& [key, flag, value] :
+       {std::tuple{"backup_keep_monthly", "--keep-monthly", flags.keep_monthly},
+        {"log_keep", "--log-keep", flags.log_keep}}) {
+    if (!value.empty()) {
+      TRY(own.set_shared(key, value));
+    } else if (!flags.repo.url.empty() && own.shared_values().at(key) != of_second.at(key)) {
+      return fail(ErrorCode::kInvalid,
+                  "the shard's two repositories differ in {}, and --repo does not say which this is; give {}",
+                  key, flag);
+    }
+  }
+  repo::Keep keep(flags.keep);
+  keep.grace = flags.grace.empty() ? grace_of(own) : TRY(parse_duration(flags.grace));
+  keep.months = own.backup_keep_monthly;
+  keep.log = log_to_keep(own);
+  return keep;
+}
+
 Result<> expire(const BackupFlags& flags) {
   const Config config = TRY(flags.repo.load());
   const auto repository = TRY(open_repository(config));
   TRY(repository->connect({}));
-  repo::Keep keep(flags.keep);
-  keep.grace = flags.grace.empty()
-                   ? grace_of(with_values(config, TRY(repo::load_settings(*repository, {})).values))
-                   : TRY(parse_duration(flags.grace));
+  const repo::Keep keep =
+      TRY(wanted_by(flags, with_values(config, TRY(repo::load_settings(*repository, {})).values)));
   const repo::Expiry expiry = TRY(repo::expire(*repository, keep, flags.dry_run, {}));
   if (expiry.still_full)
     note(
@@ -256,10 +303,23 @@ Result<> verify(const BackupFlags& flags) {
 Result<> init(const BackupFlags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.repo.shard));
   const ShardRecord record = TRY(link.store().read(link.config().shard));
-  TRY(keep_owners(link.config()));
-  TRY(TRY(repo::Repository::open(repository_options(link.config(), record.id)))->adopt({}));
-  fmt::print("{} is this shard's repository. If it is new or an old copy, take a backup now.\n",
-             link.config().repo);
+  const Config config = flags.repo.second ? TRY(second_of(link.config())) : link.config();
+  TRY(keep_owners(config));
+  const auto repository = TRY(repo::Repository::open(repository_options(config, record.id)));
+  const bool is_new = !repository->connect({});
+  TRY(repository->adopt({}));
+  if (flags.repo.second) {
+    fmt::print("{} is this shard's second repository.{}\n", config.repo,
+               is_new ? " If it replaces a lost one, restart the nodes in turn." : "");
+    return {};
+  }
+  fmt::print("{} is this shard's repository. If it is new or an old copy, take a backup now.\n", config.repo);
+  if (is_new) {
+    note(
+        "It restores nothing before that backup's end. To move to another place or key without such a span, "
+        "add "
+        "it as second_repo first.");
+  }
   return {};
 }
 
@@ -276,6 +336,11 @@ Result<> claim(const BackupFlags& flags) {
   }
   const repo::Pulse& own = *found;
   TRY(repo::claim(*repository, own.history, {}));
+  if (!link.config().second_repo.empty()) {
+    const Config second = link.config().for_second();
+    TRY(keep_owners(second));
+    TRY(repo::claim(*TRY(repo::Repository::open(repository_options(second, record.id))), own.history, {}));
+  }
   // Long enough for the primary to notice, and for a rival that still runs to show itself.
   if (!sleep_for(own.silence(), interruption())) return fail(ErrorCode::kCancelled, "interrupted");
   if (const auto conflict = repo::conflict_among(TRY(repo::read_pulses(*repository, {})))) {
@@ -338,9 +403,18 @@ void add_backup_commands(Command program) {
       .required()
       .option("--grace DURATION", flags.grace,
               "How much longer those of earlier timelines stay; by default as backup_grace_intervals says")
+      .option("--keep-monthly N", flags.keep_monthly, "In place of the shard's backup_keep_monthly")
+      .option("--log-keep DURATION", flags.log_keep, "In place of the shard's log_keep")
       .flag("--dry-run", flags.dry_run, "Say what would go, and remove nothing");
   flags.repo.add_options(expiring);
   expiring.json(flags.json).run([&flags] { return expire(flags); });
+
+  Command keeping = backup.add("keep", "Keep a backup for good, also after its log has expired",
+                               {"tideline backup keep 20270105T020000Z-scheduled"});
+  keeping.option("ID", flags.request.id, "From `backup list`")
+      .flag("--release", flags.release, "Let it expire again");
+  flags.repo.add_options(keeping);
+  keeping.run([&flags] { return keep(flags); });
 
   Command unpinning = backup.add("unpin", "Release the pin of a restore on demand that is gone for good",
                                  {"tideline backup unpin 5f0c2a9e71b3d846 --repo /mnt/backups/ledger"});
@@ -358,6 +432,7 @@ void add_backup_commands(Command program) {
       .add("init",
            "Begin an empty repository, or accept an old copy, when the last one is lost or left behind",
            {"tideline backup init"})
+      .flag("--second", flags.repo.second, "Do so for the second repository")
       .shard(flags.repo.shard)
       .run([&flags] { return init(flags); });
 }

@@ -247,13 +247,22 @@ void DemandFlags::add_options(Command& command) {
 void RepoChoice::add_options(Command& command) {
   command.option("--repo URL", url, "A repository, with no shard needed")
       .option("--key-file FILE", key_file, "The key of an encrypted repository")
+      .flag("--second", second, "Use the shard's second repository")
       .shard(shard);
 }
 
 Result<Config> RepoChoice::load() const {
   ShardChoice choice = shard;
-  if (!key_file.empty()) choice.settings.push_back("repo_key_file=" + key_file);
-  return choice.load_for_repo(url);
+  if (second && !url.empty()) return fail(ErrorCode::kInvalid, "give only one of --repo and --second");
+  if (!key_file.empty())
+    choice.settings.push_back((second ? "second_repo_key_file=" : "repo_key_file=") + key_file);
+  const Config config = TRY(choice.load_for_repo(url));
+  return second ? second_of(config) : config;
+}
+
+Result<Config> second_of(const Config& config) {
+  if (config.second_repo.empty()) return fail(ErrorCode::kInvalid, "--second needs the setting second_repo");
+  return config.for_second();
 }
 
 Result<std::shared_ptr<repo::Repository>> open_repository(const Config& config, Urgency urgency) {
@@ -299,6 +308,16 @@ Result<> pass_on_schedule(const Config& source, const Path& data_dir) {
     note(fmt::format("The new shard keeps the backup schedule, at {} UTC. See: tideline settings show",
                      schedule["backup_at"]));
   }
+  // These may not suit the new machines, so a person decides.
+  StoredSettings old = TRY(repo::load_settings(*TRY(open_repository(source)), {}));
+  old.values.merge(old.files);
+  std::string others;
+  for (const auto& [key, usual] : Config().shared_values()) {
+    if (scope_of(key) == Scope::kAtRestart && old.values.contains(key) && old.values[key] != usual)
+      others += fmt::format(" {}={}", key, with_values({}, old.values).shared_values().at(key));
+  }
+  if (!others.empty())
+    note("For the old shard's other settings, run on the new one: tideline settings set" + others);
   return {};
 }
 

@@ -36,10 +36,14 @@ struct RepoChoice {
   ShardChoice shard;
   std::string url;
   std::string key_file;
+  bool second = false;
 
   void add_options(Command& command);
   [[nodiscard]] Result<Config> load() const;
 };
+
+// Config::for_second(), if there is one.
+[[nodiscard]] Result<Config> second_of(const Config& config);
 
 [[nodiscard]] Result<std::shared_ptr<repo::Repository>> open_repository(const Config& config,
                                                                         Urgency urgency = Urgency::kBulk);

@@ -52,6 +52,7 @@ Result<> keep_owners_unless_hung(const Config& config) {
     kept.keep(keep_owners({.repo = repo}));
   }).detach();
   TRY(keep_owner_of(config.data_dir, config.admin_token.file));
+  if (!config.second_repo.empty()) TRY(keep_owners_unless_hung(config.for_second()));
   return kept.wait_until(now() + kPatience) ? kept.get() : Result<>();
 }
 

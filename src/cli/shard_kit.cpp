@@ -53,7 +53,7 @@ Result<> adopt_settings(SettingsFile& file, const Path& dir, const Settings& set
     const std::string source = setting.substr(key.size() + 1);
     if (!key.ends_with(kFileSuffix) || source.empty()) continue;
     // Something else renews it, on each machine.
-    if (key == "s3_credentials_file") {
+    if (key.ends_with("s3_credentials_file")) {
       file.set_path(key, std::filesystem::absolute(source));
       continue;
     }

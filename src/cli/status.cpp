@@ -146,6 +146,13 @@ void add_repository(Json& report, const Config& config, const NodeView* primary)
   }
   add_ranges(report, *seen);
   for (const repo::Pin& pin : seen->pins) {
+    if (pin.is_for_other() && !report.at("primary").is_null() && report.at("second_repo").is_null()) {
+      report["problems"].push_back(
+          fmt::format("Expiry waits for a second repository, but the primary has none. Set second_repo on "
+                      "every node, or run "
+                      "`tideline backup unpin {}`.",
+                      pin.name()));
+    }
     report["pins"].push_back(
         {{"id", pin.name()}, {"from_lsn", pin.from.to_string()}, {"text", printable(pin.describe())}});
   }
@@ -184,6 +191,7 @@ Json shard_report(const ShardLink& link, const Survey& survey) {
       {"saved_lsn", highest("saved_lsn")},
       {"archived_lsn", highest("archived_lsn")},
       {"archive_delay_seconds", primary != nullptr ? primary->status.at("archive_delay_seconds") : Json()},
+      {"second_repo", primary != nullptr ? primary->status.value("second_repo", Json()) : Json()},
       {"etcd_error", survey.etcd_error ? Json(survey.etcd_error->message) : Json()},
       {"primary_hidden", survey.primary_is_hidden()},
       {"commits", commits},

@@ -186,6 +186,16 @@ std::string draw_status(const Json& report) {
   out += labelled("Archive", fmt::format("to {}{} in {}", text_of(report.at("archived_lsn")),
                                          delay > 0 ? ", " + time_of(delay) + " behind," : "",
                                          text_of(report.at("repo"))));
+  if (const Json second = report.value("second_repo", Json()); !second.is_null()) {
+    const Json& behind = second.at("delay_seconds");
+    const Json& lacking = second.at("backups_lacking");
+    out += labelled("Second", fmt::format("to {}{} in {}{}", text_of(second.at("archived_lsn")),
+                                          behind > 0 ? ", " + time_of(behind) + " behind," : "",
+                                          text_of(second.at("url")),
+                                          lacking.is_null() ? ""
+                                          : lacking == 0    ? "; has every backup"
+                                                            : "; backups to copy: " + text_of(lacking)));
+  }
   for (const Json& slot : report.value("slots", Json::array())) out += labelled("Slot", describe_slot(slot));
   for (const Json& each : report.value("subscriptions", Json::array()))
     out += labelled("Source", describe_subscription(each));

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "cli/failover.h"
+#include "cli/output.h"
 #include "cli/status.h"
 #include "cli/weak_points.h"
 #include "node/config/units.h"
@@ -176,11 +177,21 @@ void add_primary_problems(std::vector<std::string>& problems, const NodeView& pr
                                    fmt::join(record.sync_set, " or ")));
   }
   const Json& delay = primary.status.at("archive_delay_seconds");
+  const Json second = primary.status.value("second_repo", Json());
   if (const std::string why = text_at(primary, "archive_error"); !why.empty()) {
-    problems.push_back(fmt::format("Archiving fails, and log piles up until it works: {}.", why));
+    problems.push_back(fmt::format("Archiving fails, and log piles up until it works{}: {}.",
+                                   second.is_null() ? "" : ", unless the second repository takes it", why));
   } else if (delay > kLateArchiveSeconds) {
     problems.push_back(
         fmt::format("The archive is {} behind; check the repository's speed.", seconds_text(delay)));
+  }
+  if (second.is_null()) return;
+  if (const Json& why = second.at("error"); !why.is_null()) {
+    problems.push_back(
+        fmt::format("The second repository is not kept up: {}.", printable(why.get<std::string>())));
+  } else if (second.at("delay_seconds") > kLateArchiveSeconds) {
+    problems.push_back(fmt::format("The second repository is {} behind; check its speed.",
+                                   seconds_text(second.at("delay_seconds"))));
   }
 }
 

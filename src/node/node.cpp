@@ -2,6 +2,7 @@
 
 #include "log/tightest_disk.h"
 #include "node/archiving/repository_watch.h"
+#include "node/archiving/second_watch.h"
 #include "node/archiving/verify_duty.h"
 #include "node/config/repo_settings.h"
 #include "node/duties/housekeeping.h"
@@ -58,6 +59,7 @@ class RunningNode final : public Node {
         housekeeping_(storage_, standing_, links_, service_),
         repository_watch_(storage_, standing_, links_, links_.repo),
         verify_duty_(start_verify_duty(standing_, links_, links_.repo)),
+        second_watch_(start_second_watch(storage_, links_)),
         origin_duty_(start_origin_duty(storage_, links_)),
         self_check_(standing_, links_),
         role_thread_(start_task(
@@ -406,6 +408,7 @@ class RunningNode final : public Node {
   Housekeeping housekeeping_;
   RepositoryWatch repository_watch_;
   Task verify_duty_;
+  Task second_watch_;
   Task origin_duty_;
   SelfCheck self_check_;
   Mutex stop_mutex_;
@@ -422,6 +425,10 @@ Result<std::unique_ptr<Node>> Node::start(const Config& from_file) {
   const Config config = with_shard_settings(from_file);
   const PeerIdentity identity = TRY(peer_identity(config, ""));
   if (!config.repo.empty()) TRY(repo::Repository::open(repository_options(config)));
+  if (!config.second_repo.empty()) {
+    if (const auto second = repo::Repository::open(repository_options(config.for_second())); !second)
+      return fail(second.error().context("second_repo, whose settings all begin with second_"));
+  }
   auto control = TRY(Control::open(config.data_dir, Control::IfDamaged::kAwaitResync));
   auto clients = TRY(pgwire::Server::start({.listen = config.client_listen,
                                             .tls = identity.tls,

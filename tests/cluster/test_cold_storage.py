@@ -82,3 +82,30 @@ def test_cold_objects_do_not_pass_for_restorable(bucket, new_shard, folder, kind
     assert "cold storage" in shard.refusal("restore", "--dry-run")
     bucket.refusal = None
     shard.run("restore", "--into", folder / "copy")
+
+
+@pytest.mark.parametrize("cold", ["pages/", ""])
+def test_a_backup_that_outlives_the_log_may_be_cold(bucket, new_shard, folder, cold):
+    shard = shard_on(bucket, new_shard, folder)
+    pay_and_back_up(shard, 1, 2, 3)
+    kept, *_, newest = states(shard)
+    shard.run("backup", "keep", kept)
+    shard.run("backup", "expire", "--keep", 1)
+    bucket.cold = f"backups/{kept}/{cold}"
+
+    listed = shard.json("backup", "list")
+    assert [(each["id"], each["state"], each["outlives_log"], each["cold"]) for each in listed] == [
+        (kept, "complete", True, True),
+        (newest, "complete", False, False),
+    ]
+    assert "cold storage, it restores to its end mark" in shard.run("backup", "list").stdout
+    assert kept not in str(shard.status()["problems"])
+    shard.run("backup", "verify", "--work-dir", folder)
+    assert not shard.json("backup", "expire", "--keep", 1)["removed"]
+    assert "cold storage" in shard.refusal("restore", "--dry-run", "--backup", kept)
+
+    bucket.cold = "no key has this"
+    (folder / "check.sql").write_text("SELECT count(*) = 1 FROM payments")
+    shard.run("backup", "verify", "--backup", kept, "--sql", folder / "check.sql", "--work-dir", folder)
+    shard.run("backup", "keep", kept, "--release")
+    assert [each["id"] for each in shard.json("backup", "expire", "--keep", 1)["removed"]] == [kept]

@@ -10,6 +10,7 @@
 
 #include "base/certificates.h"
 #include "log/fixture.h"
+#include "repo/store/s3_client.h"
 #include "repo/store/store.h"
 #include "runtime/net.h"
 
@@ -91,5 +92,20 @@ class Minio {
   std::string address_;
   pid_t pid_ = 0;
 };
+
+inline RepositoryOptions versioned_place(const std::string& bucket, bool locked) {
+  RepositoryOptions options = Minio::shared()->place();
+  options.url = "s3://" + bucket;
+  const auto client = must(S3Client::open(bucket, options.s3));
+  Blob reply;
+  must(client->send({"PUT", "", {}, {}, false, {"x-amz-bucket-object-lock-enabled: true"}}, reply, {}));
+  if (locked) {
+    const std::string rule =
+        "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention>"
+        "<Mode>COMPLIANCE</Mode><Days>1</Days></DefaultRetention></Rule></ObjectLockConfiguration>";
+    must(client->send({"PUT", "", {{"object-lock", ""}}, rule}, reply, {}));
+  }
+  return options;
+}
 
 }  // namespace tideline::repo

@@ -242,21 +242,6 @@ TEST(S3, NamesWrongCredentialsAndAMissingBucket) {
   EXPECT_THAT(refused.error().message, testing::Not(testing::HasSubstr("not-the-secret")));
 }
 
-RepositoryOptions versioned_place(const std::string& bucket, bool locked) {
-  RepositoryOptions options = Minio::shared()->place();
-  options.url = "s3://" + bucket;
-  const auto client = must(S3Client::open(bucket, options.s3));
-  Blob reply;
-  must(client->send({"PUT", "", {}, {}, false, {"x-amz-bucket-object-lock-enabled: true"}}, reply, {}));
-  if (locked) {
-    const std::string rule =
-        "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention>"
-        "<Mode>COMPLIANCE</Mode><Days>1</Days></DefaultRetention></Rule></ObjectLockConfiguration>";
-    must(client->send({"PUT", "", {{"object-lock", ""}}, rule}, reply, {}));
-  }
-  return options;
-}
-
 // Gives how many versions and delete markers are left after one small and one large object were removed.
 std::size_t versions_left(const std::string& bucket, bool locked) {
   const RepositoryOptions options = versioned_place(bucket, locked);

@@ -148,6 +148,7 @@ std::vector<Faults::Kind> Faults::kinds() {
     {"etcd away", 1, [this](Host&, Duration lasts) { extend(shard_.etcd.away_until, end_after(lasts)); }},
     {"cut from etcd", 2, [this](Host& host, Duration lasts) { cut_from_etcd(host, lasts); }},
     {"repository away", 2, [this](Host&, Duration lasts) { take_repository_away(2 * lasts); }},
+    {"second repository away", 1, [this](Host&, Duration lasts) { take_repository_away(2 * lasts, "second"); }},
     {"repository hangs for a node", 1, [this](Host& host, Duration lasts) {
        extend(host.machine.mounts.at("store").hung_until, end_after(2 * lasts));
      }},
@@ -292,10 +293,10 @@ void Faults::fill_disk(Host& host, Duration lasts) {
   later(lasts, [&disk] { disk.capacity = simulated::Disk().capacity; });
 }
 
-void Faults::take_repository_away(Duration lasts) {
+void Faults::take_repository_away(Duration lasts, const std::string& which) {
   const bool hangs = dice().one_in(2);
   for (Host& host : shard_.hosts) {
-    simulated::Mount& mount = host.machine.mounts.at("store");
+    simulated::Mount& mount = host.machine.mounts.at(which);
     extend(hangs ? mount.hung_until : mount.failing_until, end_after(lasts));
   }
 }

@@ -29,7 +29,7 @@ class Faults {
   // Does that to the next node that passes a fault point whose name starts so.
   void set_trap(std::string_view prefix, std::function<void(Host&)> action);
   void cut_from_etcd(Host& host, Duration lasts);
-  void take_repository_away(Duration lasts);
+  void take_repository_away(Duration lasts, const std::string& which = "store");
 
  private:
   struct Kind {

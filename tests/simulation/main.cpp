@@ -23,6 +23,12 @@ int main(int count, char** arguments) {
   program.add_flag_callback(
       "--on-demand", [&] { runs.play = simulation::play_on_demand; },
       "Restore each shard on demand before the usual acts");
+  program
+      .add_option_function<int>(
+          "--years",
+          [&](int days) { runs.play = [days] { simulation::play_years(std::chrono::days(days)); }; },
+          "Two years of a schedule, with so many days between backups")
+      ->check(CLI::Range(1, 30));
   CLI11_PARSE(program, count, arguments);
 
   const Instant began = now();

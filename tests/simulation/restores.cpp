@@ -86,8 +86,10 @@ Host& add_lone_host(Shard& shard, const std::string& name) {
   Config config = shard.config_for("restored");
   config.shard = name;
   config.repo.clear();
+  config.second_repo.clear();
   config.backup_at.reset();
   Host& host = *new Host(config.shard, config, shard.store);
+  host.machine.mounts["second"].disk = shard.second_store;
   host.down_until = simulated::kForever;
   world().network.route_to(host.machine);
   return host;
@@ -183,6 +185,15 @@ void Restores::check() {
   const Reach saved = shard_.ledger.saved();
   if (!eventually(60s, [&] { return make_restore_point().has_value(); }))
     broken("stuck", "the archive does not catch up: {}", shard_.describe());
+  if (!shard_.settings.second_repo.empty()) {
+    pass(200ms);  // For a status that has the restore point.
+    shard_.await_second();
+    // A shard that was restored has no log from the beginning, and its backup may still be on its way.
+    if (!shard_.origin && dice().one_in(2)) {
+      count("runs that restore from the second repository");
+      shard_.settings = shard_.settings.for_second();
+    }
+  }
 
   const auto repository = shard_.repository();
   repo::Overview overview;

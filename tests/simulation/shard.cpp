@@ -32,14 +32,21 @@ Config choose_settings() {
     config.backup_full_every = 2;
     config.backup_keep = 1 + dice().below(2);
   }
+  if (dice().one_in(3)) {
+    config.second_repo = kSecondRepo;
+    config.second_values["repo_compression"] = std::to_string(dice().below(2));
+  }
   return config;
 }
 
 }  // namespace
 
-Shard::Shard()
+Shard::Shard(const std::function<void(Config&)>& adjust)
     : store(world().add_machine("store", "127.0.1.2").mounts.at("store").disk), settings(choose_settings()) {
   world().scheduler.process().machine->mounts["store"].disk = store;
+  world().scheduler.process().machine->mounts["second"].disk = second_store;
+  adjust(settings);
+  second_store->latency = dice().spread(200us, 5ms);
   store->latency = dice().spread(200us, 5ms);
   world().network.latency = dice().spread(100us, 2ms);
   world().scheduler.preempts_one_in = one_of({4, 16, 256});
@@ -64,6 +71,7 @@ void Shard::found_anew() {
   pass(5s);  // For what was under way.
   origin->volume = store->volume.copy();
   store->volume = {};
+  second_store->volume = {};
   etcd.go_back_to({});
   found();
 }
@@ -91,6 +99,7 @@ Host& Shard::add(const std::string& machine_name, Config config) {
   host.machine.cpus = one_of({1, 2, 4});
   host.machine.clock = {.start = dice().between(1min, 100h), .rate = one_of({1.0, 1.0, 1.0, 0.9, 1.1})};
   host.disk().latency = dice().between(300us, 1ms);
+  host.machine.mounts["second"].disk = second_store;
   if (origin) host.machine.mounts["origin"].disk = origin;
   if (on_host) on_host(host);
   return host;
@@ -124,6 +133,18 @@ Host& Shard::primary() {
 
 std::shared_ptr<repo::Repository> Shard::repository() const {
   return must("opening the repository", repo::Repository::open(repository_options(settings, id_)));
+}
+
+void Shard::await_second() {
+  SecondRepoStatus second;
+  const auto caught_up = [&] {
+    const std::optional<NodeStatus>& status = primary().status;
+    if (!status || !status->second_repo) return false;
+    second = *status->second_repo;
+    return second.archived >= status->saved && second.backups_lacking == 0U && second.error.empty();
+  };
+  if (!eventually(3 * kRecoveryTime, caught_up))
+    broken("stuck", "the second repository stays at {}: {}", second.archived, second.error);
 }
 
 std::string Shard::describe() {

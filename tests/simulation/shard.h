@@ -13,10 +13,12 @@ namespace tideline::simulation {
 // How long a shard that has all it needs may take over anything.
 inline constexpr Duration kRecoveryTime = 40s;
 
+inline constexpr const char* kSecondRepo = "/second/repository";
+
 class Shard {
  public:
   // The caller's machine mounts the repository too.
-  Shard();
+  explicit Shard(const std::function<void(Config&)>& adjust = [](Config&) {});
 
   // For a node that is not a member yet.
   Host& add_host();
@@ -32,11 +34,14 @@ class Shard {
   // The recorded one.
   [[nodiscard]] Host& primary();
   [[nodiscard]] std::shared_ptr<repo::Repository> repository() const;
+  // Ends the run unless the second repository comes to hold all saved log and every backup.
+  void await_second();
   // What each member says that it is doing.
   [[nodiscard]] std::string describe();
 
   EtcdServer& etcd = EtcdServer::start();
   const std::shared_ptr<simulated::Disk> store;
+  const std::shared_ptr<simulated::Disk> second_store = std::make_shared<simulated::Disk>();
   std::shared_ptr<simulated::Disk> origin;
   Config settings;
   std::deque<Host> hosts;

@@ -37,6 +37,12 @@ TEST(Simulation, KeepsThePromisesWhilePagesAreAbsent) {
   EXPECT_EQ(expect_to_pass(runs).size(), runs.count);
 }
 
+TEST(Simulation, KeepsWhatThePolicySaysForTwoYears) {
+  const Runs runs{.count = kSanitized ? 1 : 2,
+                  .play = [] { play_years(std::chrono::days(kSanitized ? 24 : 8)); }};
+  EXPECT_EQ(expect_to_pass(runs).size(), runs.count);
+}
+
 TEST(Simulation, RepeatsASeedExactly) {
   const Runs runs{.first_seed = 1001, .count = kSanitized ? 2 : 20, .twice = true};
   EXPECT_EQ(expect_to_pass(runs).size(), runs.count);

@@ -138,6 +138,15 @@ void add_subscriptions(Metrics& metrics, const NodeStatus& status) {
   }
 }
 
+void add_second_repo(Metrics& metrics, const SecondRepoStatus& second) {
+  metrics.add("second_repo_delay_seconds",
+              "The age of the oldest saved log that the second repository lacks.", to_seconds(second.delay));
+  metrics.add("second_repo_backup_delay_seconds", "The age of the oldest backup that it has yet to get.",
+              to_seconds(second.backup_delay));
+  metrics.add("second_repo_failing", "1 while archiving, copying or expiry fails there.",
+              !second.error.empty());
+}
+
 void add_slots(Metrics& metrics, const NodeStatus& status) {
   for (const sql::ReplicationSlot& slot : status.slots) {
     if (slot.lost()) continue;
@@ -247,6 +256,7 @@ std::string metrics_of(const NodeStatus& status, const Holdups& holdups) {
     metrics.add("archive_delay_seconds", "The age of the oldest saved log that is not archived.",
                 to_seconds(status.archive_delay));
     metrics.add("archive_failing", "1 while the repository refuses the log.", !status.archive_error.empty());
+    if (status.second_repo) add_second_repo(metrics, *status.second_repo);
     add_slots(metrics, status);
     add_subscriptions(metrics, status);
     if (status.record) add_standbys(metrics, status, *status.record);

@@ -105,6 +105,16 @@ Json slots_of(const NodeStatus& status) {
   return slots;
 }
 
+Json second_repo_of(const SecondRepoStatus& second) {
+  return {{"url", second.url},
+          {"archiver", text_or_null(second.archiver)},
+          {"archived_lsn", second.archived.to_string()},
+          {"delay_seconds", seconds_of(second.delay)},
+          {"backups_lacking", second.backups_lacking ? Json(*second.backups_lacking) : Json()},
+          {"backup_delay_seconds", seconds_of(second.backup_delay)},
+          {"error", text_or_null(second.error)}};
+}
+
 }  // namespace
 
 Json json_of(const Rejoin& rejoin) {
@@ -195,6 +205,7 @@ Json json_of(const NodeStatus& status) {
       {"archive_delay_seconds", seconds_of(status.archive_delay)},
       {"archiver", text_or_null(status.archiver)},
       {"archive_error", text_or_null(status.archive_error)},
+      {"second_repo", status.second_repo ? second_repo_of(*status.second_repo) : Json()},
       {"expiry_error", text_or_null(status.expiry_error)},
       {"repo_error", text_or_null(status.repository_error)},
       {"repo_coverage", status.repository ? json_of(status.repository->coverage) : Json()},

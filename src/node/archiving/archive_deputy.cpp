@@ -2,6 +2,7 @@
 
 #include "node/archiving/link_order.h"
 #include "node/config/repo_settings.h"
+#include "repo/archive/archive_index.h"
 #include "repo/runs/run_maker.h"
 
 namespace tideline {
@@ -9,16 +10,25 @@ namespace {
 
 constexpr int kSilentTimeouts = 10;
 
-Result<> consider(Storage& storage, RepositoryLink& link, const Message& offer, const std::stop_token& stop) {
+Result<> consider(Storage& storage, RepositoryLink& link, WhichRepo which, const Message& offer,
+                  const std::stop_token& stop) {
   Decoder in(offer.payload);
   const auto timeline = in.get<Timeline>();
   const auto archived = in.get<Lsn>();
   const Log& log = storage.log();
-  if (offer.type != kArchiveOffer || !in.ok()) return fail(ErrorCode::kCorrupt, "malformed offer to archive");
+  if ((offer.type != kArchiveOffer && offer.type != kSecondArchiveOffer) || !in.ok())
+    return fail(ErrorCode::kCorrupt, "malformed offer to archive");
   if (timeline != log.history().newest()) return fail(ErrorCode::kConflict, "it follows another timeline");
+  if (which == WhichRepo::kSecond) {
+    if (!link.second() || in.rest() != link.second()->url())
+      return fail(ErrorCode::kInvalid, "it has another `second_repo`");
+    return link.second()->connect_to_write(stop);
+  }
   if (in.rest() != link.url()) return fail(ErrorCode::kInvalid, "its `repo` is {}", link.url());
   // It would leave a gap that another node could fill.
-  if (log.start() > std::max(archived, storage.archived()))
+  if (log.start() > std::max(archived, storage.archived()) &&
+      (!link.second() ||
+       TRY(TRY(repo::ArchiveIndex::open(*link.second(), log.history(), stop)).end()) < log.start()))
     return fail(ErrorCode::kNotFound, "it lacks the log before {}", log.start());
   return link.repository()->connect_to_write(stop);
 }
@@ -27,11 +37,13 @@ Result<> consider(Storage& storage, RepositoryLink& link, const Message& offer, 
 Result<> deputise(Storage& storage, Links& links, RepositoryLink& link, PeerConnection& primary,
                   const std::stop_token& stop) {
   const auto deadline = [&] { return now() + kSilentTimeouts * links.config.failover_timeout; };
-  TRY(consider(storage, link, TRY(primary.receive(deadline())), stop));
-  TRY(primary.send(kArchiveOffer, {}, deadline()));
+  const Message offer = TRY(primary.receive(deadline()));
+  const WhichRepo which = offer.type == kSecondArchiveOffer ? WhichRepo::kSecond : WhichRepo::kFirst;
+  TRY(consider(storage, link, which, offer, stop));
+  TRY(primary.send(offer.type, {}, deadline()));
   for (std::optional<ArchiveWork> work;;) {
     const Message ask = TRY(primary.receive(deadline()));
-    if (!work) work.emplace(storage, links, link, repo::Archiver::IfAbsent::kWait);
+    if (!work) work.emplace(storage, links, link, which, repo::Archiver::IfAbsent::kWait);
     TRY(primary.send(kArchiveAsk, work->ask(Decoder(ask.payload).get<Lsn>()).encode(), deadline()));
   }
 }
@@ -41,22 +53,27 @@ Result<> deputise(Storage& storage, Links& links, RepositoryLink& link, PeerConn
 Bytes ArchiveReport::encode() const {
   Bytes bytes;
   Encoder(bytes).put(archived).put(drained).put_sized(failure);
+  Encoder(bytes).put(copies.lacking).put(copies.lacking_since).put_sized(copies.failure);
   return bytes;
 }
 
 Result<ArchiveReport> ArchiveReport::decode(ByteView bytes) {
   Decoder in(bytes);
   ArchiveReport report{in.get<Lsn>(), in.get<Lsn>(), std::string(in.get_sized())};
+  if (in.ok() && !in.finished())
+    report.copies = {in.get<std::uint64_t>(), in.get<WallTime>(), std::string(in.get_sized())};
   if (!in.ok()) return fail(ErrorCode::kCorrupt, "malformed report on archiving");
   return report;
 }
 
-ArchiveWork::ArchiveWork(Storage& storage, Links& links, RepositoryLink& link,
+ArchiveWork::ArchiveWork(Storage& storage, Links& links, RepositoryLink& link, WhichRepo which,
                          repo::Archiver::IfAbsent if_absent)
-    : archiver_(repo::Archiver::start(link.repository(), storage.log(), archive_options(links.config),
-                                      if_absent, leftover_for_archive(storage.log(), *links.others),
-                                      repo::start_making_runs(link.repository(), storage.log().history(),
-                                                              archive_options(links.config)))) {
+    : archiver_(repo::Archiver::start(
+          link.one(which), storage.log(), archive_options(links.config), if_absent,
+          leftover_for_archive(storage.log(), *links.others),
+          repo::start_making_runs(link.one(which), storage.log().history(), archive_options(links.config)),
+          {link.other_than(which), which == WhichRepo::kSecond})) {
+  if (which == WhichRepo::kSecond) copies_.emplace(links, storage.log().history());
   drainer_ = start_task("archive-drain", [this, &saved = storage.log().saved()](const std::stop_token& stop) {
     while (wanted_.wait(drained_.get() + 1, kNever, stop)) {
       const Lsn wanted = wanted_.get();
@@ -70,7 +87,8 @@ ArchiveReport ArchiveWork::ask(Lsn drain_to) {
   wanted_.raise(drain_to);
   const Lsn drained = drained_.get();
   const repo::ArchiveStatus status = archiver_->status();
-  return {status.archived, drained, status.failure ? status.failure->message : ""};
+  return {status.archived, drained, status.failure ? status.failure->message : "",
+          copies_ ? copies_->report() : CopyReport()};
 }
 
 std::unique_ptr<PeerService> offer_to_archive(Storage& storage, Links& links, RepositoryLink& link) {

@@ -40,6 +40,23 @@ ArchiveDuty::ArchiveDuty(Storage& storage, Links& links, RepositoryLink& link, c
       rota_(links.config.name, links.config.archive_interval),
       task_(start_task("archive-duty", [this](const std::stop_token& stop) { run(stop); })) {}
 
+ArchiveDuty::ArchiveDuty(const ArchiveDuty& first, WhichRepo which)
+    : config_(first.config_),
+      storage_(first.storage_),
+      links_(first.links_),
+      link_(first.link_),
+      sender_(first.sender_),
+      if_absent_(IfAbsent::kWait),
+      which_(which),
+      first_(&first),
+      rota_(config_.name, config_.archive_interval),
+      task_(start_task("second-duty", [this](const std::stop_token& stop) { run(stop); })) {}
+
+CopyReport ArchiveDuty::copies() const {
+  const MutexLock lock(mutex_);
+  return copies_;
+}
+
 bool ArchiveDuty::drain(Instant deadline, const std::stop_token& stop) {
   const Lsn saved = storage_.log().saved().get();
   wanted_.raise(saved);
@@ -67,7 +84,7 @@ std::string ArchiveDuty::holder() const {
 void ArchiveDuty::run(const std::stop_token& stop) {
   note_inherited();
   note_saved();
-  if (known_archived() > Lsn() && links_.records.known()->members.size() > 1)
+  if ((first_ != nullptr || known_archived() > Lsn()) && links_.records.known()->members.size() > 1)
     bell_.sleep(kWaitForStandbys, stop);
   for (Backoff pause(1ms, kTick); !stop.stop_requested();) {
     const std::string name = rota_.choose(candidates(), now());
@@ -82,11 +99,13 @@ void ArchiveDuty::run(const std::stop_token& stop) {
   }
 }
 
-Lsn ArchiveDuty::known_archived() const { return std::max(archived_.get(), storage_.archived()); }
+Lsn ArchiveDuty::known_archived() const {
+  return first_ != nullptr ? archived_.get() : std::max(archived_.get(), storage_.archived());
+}
 
 std::vector<ArchiveRota::Candidate> ArchiveDuty::candidates() const {
   std::vector<ArchiveRota::Candidate> fit;
-  if (known_archived() == Lsn()) return fit;  // Only the primary may begin an archive.
+  if (first_ == nullptr && known_archived() == Lsn()) return fit;  // Only the primary may begin an archive.
   const ShardRecord record = *links_.records.known();
   for (const StandbyProgress& standby : standbys_of(record, sender_)) {
     // The holder may fall behind for a moment. The archive's delay tells when that matters.
@@ -94,7 +113,9 @@ std::vector<ArchiveRota::Candidate> ArchiveDuty::candidates() const {
     if (!close || !standby.serving || standby.limps) continue;
     const std::size_t burdens =
         (record.is_sync(standby.name) ? 1 : 0) + (links_.others->too_weak(standby.name) ? 1 : 0);
-    fit.push_back({standby.name, burdens * kMaxMembers + standby.feeds});
+    const bool has_first = first_ != nullptr && first_->holder() == standby.name;
+    fit.push_back(
+        {standby.name, 2 * (burdens * kMaxMembers + standby.feeds) + (has_first ? kMaxMembers : 0)});
   }
   return fit;
 }
@@ -103,7 +124,8 @@ std::vector<ArchiveRota::Candidate> ArchiveDuty::candidates() const {
 Result<> ArchiveDuty::appoint(const std::string& name, const std::stop_token& stop) {
   if (name == config_.name) {
     deputy_.reset();
-    own_work_.emplace(storage_, links_, link_, known_archived() == Lsn() ? if_absent_ : IfAbsent::kWait);
+    own_work_.emplace(storage_, links_, link_, which_,
+                      known_archived() == Lsn() ? if_absent_ : IfAbsent::kWait);
   } else {
     TRY(fault_point("archive.before_offer"));
     const ShardRecord record = *links_.records.known();
@@ -112,8 +134,11 @@ Result<> ArchiveDuty::appoint(const std::string& name, const std::stop_token& st
     auto deputy = TRY(PeerConnection::connect(links_.peers->self(), peer_route(config_, *member),
                                               Purpose::kArchiveDuty, now() + config_.failover_timeout, stop));
     Bytes offer;
-    Encoder(offer).put(storage_.log().history().newest()).put(known_archived()).put_raw(config_.repo);
-    TRY(call(*deputy, kArchiveOffer, offer, stop));
+    Encoder(offer)
+        .put(storage_.log().history().newest())
+        .put(known_archived())
+        .put_raw(link_.one(which_)->url());
+    TRY(call(*deputy, which_ == WhichRepo::kFirst ? kArchiveOffer : kSecondArchiveOffer, offer, stop));
     own_work_.reset();
     deputy_ = std::move(deputy);
   }
@@ -127,7 +152,7 @@ Result<> ArchiveDuty::appoint(const std::string& name, const std::stop_token& st
 Result<Bytes> ArchiveDuty::call(PeerConnection& deputy, MessageType type, ByteView payload,
                                 const std::stop_token& stop) const {
   const OnStop interrupt(stop, [&] { deputy.shutdown(); });
-  return deputy.call(type, payload, now() + config_.failover_timeout * (type == kArchiveOffer ? 3 : 1));
+  return deputy.call(type, payload, now() + config_.failover_timeout * (type == kArchiveAsk ? 1 : 3));
 }
 
 Result<> ArchiveDuty::check_on_holder(const std::stop_token& stop) {
@@ -145,7 +170,13 @@ Result<> ArchiveDuty::check_on_holder(const std::stop_token& stop) {
     delay = own_delay();
     // A new holder that has not failed yet is no news.
     if (!report.failure.empty() || report.archived > Lsn()) failure_ = report.failure;
+    if (report.copies.lacking != CopyReport::kUnknown) copies_ = report.copies;
+    if (!report.copies.failure.empty()) copies_.failure = report.copies.failure;
   }
+  // Filling one repository from the other may take days, and must not drive the duty onto the primary.
+  if (progressed) progressed_at_ = now();
+  if (link_.second() && (first_ != nullptr || archived_.get() < storage_.log().start()))
+    delay = std::min(delay, now() - progressed_at_);
   drained_.raise(report.drained);
   rota_.observe({delay, progressed, !report.failure.empty()}, now());
   return {};

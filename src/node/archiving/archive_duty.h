@@ -21,12 +21,15 @@ class ArchiveDuty final : public repo::Archiver {
   // `if_absent` is for the primary alone, and only until something is archived.
   ArchiveDuty(Storage& storage, Links& links, RepositoryLink& link, const LogSender& sender,
               IfAbsent if_absent);
+  // For the second repository. It prefers another standby than `first` has.
+  ArchiveDuty(const ArchiveDuty& first, WhichRepo which);
 
   const Watermark& archived() const override { return archived_; }
   bool drain(Instant deadline, const std::stop_token& stop) override;
   repo::ArchiveStatus status() const override;
   // Who was given it last; empty before that.
   [[nodiscard]] std::string holder() const;
+  [[nodiscard]] CopyReport copies() const;
 
  private:
   void run(const std::stop_token& stop);
@@ -47,19 +50,23 @@ class ArchiveDuty final : public repo::Archiver {
   RepositoryLink& link_;
   const LogSender& sender_;
   const IfAbsent if_absent_;
+  const WhichRepo which_ = WhichRepo::kFirst;
+  const ArchiveDuty* const first_ = nullptr;
   Watermark archived_;
   Watermark wanted_;
   Watermark drained_;
   Doorbell bell_;
 
-  ArchiveRota rota_;  // These four are the task's.
+  ArchiveRota rota_;  // These five are the task's.
   std::optional<ArchiveWork> own_work_;
   std::unique_ptr<PeerConnection> deputy_;
   Lsn dated_from_;
+  Instant progressed_at_ = now();
 
   mutable Mutex mutex_;
   std::string holder_ GUARDED_BY(mutex_);
   std::string failure_ GUARDED_BY(mutex_);
+  CopyReport copies_ GUARDED_BY(mutex_);
   // When each position was first seen saved.
   std::deque<std::pair<Instant, Lsn>> unarchived_ GUARDED_BY(mutex_);
   // When an earlier primary logged the oldest commit that is not archived.

@@ -15,6 +15,12 @@ constexpr double kLeastRate = 16e6;
 constexpr double kLeastArchiveGain = 1.25;
 constexpr double kFirstArchiveRate = 400e6;  // It begins with a backlog, before the rate of log is known.
 
+repo::Crowding crowding_for_backups(std::uint8_t percent, const PeerWatch& others) {
+  for (const NodeReport& report : others.reports()) percent = std::max(percent, report.strain_percent);
+  return {std::max(to_seconds(others.queueing()) / to_seconds(kQueueingForBackups), percent / 100.0),
+          kLeastRate};
+}
+
 }  // namespace
 
 double strain_of(const repo::ArchiveStatus& archive, Lsn saved, const Config& config) {
@@ -31,12 +37,12 @@ std::shared_ptr<repo::Leftover> leftover_for_archive(const Log& log, const PeerW
 }
 
 std::shared_ptr<repo::Leftover> leftover_for_backups(const Standing& standing, const PeerWatch& others) {
-  return std::make_shared<repo::Leftover>(2 * kLeastRate, [&]() -> repo::Crowding {
-    std::uint8_t percent = standing.steering().strain_percent;
-    for (const NodeReport& report : others.reports()) percent = std::max(percent, report.strain_percent);
-    return {std::max(to_seconds(others.queueing()) / to_seconds(kQueueingForBackups), percent / 100.0),
-            kLeastRate};
-  });
+  return std::make_shared<repo::Leftover>(
+      2 * kLeastRate, [&] { return crowding_for_backups(standing.steering().strain_percent, others); });
+}
+
+std::shared_ptr<repo::Leftover> leftover_for_copies(const PeerWatch& others) {
+  return std::make_shared<repo::Leftover>(2 * kLeastRate, [&] { return crowding_for_backups(0, others); });
 }
 
 }  // namespace tideline

@@ -21,4 +21,7 @@ inline constexpr std::uint64_t kArchiveWindowBytes =
 [[nodiscard]] std::shared_ptr<repo::Leftover> leftover_for_backups(const Standing& standing,
                                                                    const PeerWatch& others);
 
+// For backups on their way to the other repository.
+[[nodiscard]] std::shared_ptr<repo::Leftover> leftover_for_copies(const PeerWatch& others);
+
 }  // namespace tideline

@@ -1,34 +1,39 @@
 #include "node/archiving/presence.h"
 
-#include <algorithm>
+#include "node/config/repo_settings.h"
 
 namespace tideline {
+
+repo::Presence::Primary pulsing_primary(Storage& storage, Links& links, LogSender& sender,
+                                        const ArchiveDuty& archiver) {
+  Log& log = storage.log();
+  const Duration interval = upkeep_interval(links.config);
+  return {.history = log.history(),
+          .lossy_timeline = links.records.known()->lossy_timeline,
+          .interval = interval,
+          .saved = [&log] { return log.saved().get(); },
+          .members_need =
+              [&] {
+                return links.records.known()->members.size() == 1 ? Lsn::max() : storage.needed_by_members();
+              },
+          .confirm_role =
+              [&sender, interval](const std::stop_token& stop) {
+                return sender.confirm_leadership(sender.ask_leadership(), now() + interval, stop);
+              },
+          .archived = [&archiver] { return archiver.status().archived; },
+          .log_end = [&log] { return log.end(); },
+          .place = FolderIdentity::of_path(links.config.data_dir).value_or(FolderIdentity())};
+}
 
 std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, RepositoryLink& link,
                                                LogSender& sender, const ArchiveDuty& archiver,
                                                Service& service) {
-  Log& log = storage.log();
-  const Duration interval = std::clamp<Duration>(2 * links.config.archive_interval, 1s, 1min);
-  repo::Presence::Primary primary{
-      .history = log.history(),
-      .lossy_timeline = links.records.known()->lossy_timeline,
-      .interval = interval,
-      .saved = [&log] { return log.saved().get(); },
-      .members_need =
-          [&] {
-            return links.records.known()->members.size() == 1 ? Lsn::max() : storage.needed_by_members();
-          },
-      .confirm_role =
-          [&sender, interval](const std::stop_token& stop) {
-            return sender.confirm_leadership(sender.ask_leadership(), now() + interval, stop);
-          },
-      .archived = [&archiver] { return archiver.status().archived; },
-      .log_end = [&log] { return log.end(); },
-      .all_have_moved = std::bind_front(&TallyKeeper::all_have_moved, &link.tally_keeper()),
-      .settle = [&link] { link.tally_keeper().home().settle(); },
-      .place = FolderIdentity::of_path(links.config.data_dir).value_or(FolderIdentity()),
-      .seen_before =
-          storage.released() != Lsn() ? storage.released() : link.tally_keeper().seen_at_least(log.start())};
+  repo::Presence::Primary primary = pulsing_primary(storage, links, sender, archiver);
+  primary.all_have_moved = std::bind_front(&TallyKeeper::all_have_moved, &link.tally_keeper());
+  primary.settle = [&link] { link.tally_keeper().home().settle(); };
+  primary.seen_before = storage.released() != Lsn()
+                            ? storage.released()
+                            : link.tally_keeper().seen_at_least(storage.log().start());
   primary.slots_need = [&service, &links] {
     const auto instance = service.replaying.borrow();
     changes::SlotKeeper* keeper = instance ? instance->slots().keeper() : nullptr;

@@ -16,4 +16,8 @@ namespace tideline {
                                                              RepositoryLink& link, LogSender& sender,
                                                              const ArchiveDuty& archiver, Service& service);
 
+// What its pulses say in either repository.
+[[nodiscard]] repo::Presence::Primary pulsing_primary(Storage& storage, Links& links, LogSender& sender,
+                                                      const ArchiveDuty& archiver);
+
 }  // namespace tideline

@@ -134,9 +134,42 @@ Field number(std::uint64_t Config::* member, std::uint64_t least, std::uint64_t 
 
 bool is_url(std::string_view text) { return text.find("://") != std::string_view::npos; }
 
-Result<> read_repo(Config& config, const Given& given) {
-  config.repo = is_url(given.text) ? given.text : resolve(given).string();
-  return {};
+Field place(std::string Config::* member) {
+  return {.read = [=](Config& config, const Given& given) -> Result<> {
+            config.*member = is_url(given.text) ? given.text : resolve(given).string();
+            return {};
+          },
+          .is_path = true};
+}
+
+Result<const Setting*> find_setting(std::string_view key);
+
+// The second repository's value for `key`, which is read as the first's is. Empty text unsets it.
+Field twin(const std::string& key, bool is_path = false) {
+  const auto read = [=](Config& config, const Given& given) -> Result<> {
+    config.second_values.erase(key);
+    if (given.text.empty()) return {};
+    const Field& field = TRY(find_setting(key))->field;
+    Config trial;
+    TRY(field.read(trial, given));
+    config.second_values[key] = is_path ? resolve(given).string() : field.show(trial);
+    return {};
+  };
+  const auto show = [=](const Config& config) {
+    const auto value = config.second_values.find(key);
+    return value == config.second_values.end() ? std::string() : value->second;
+  };
+  return {.read = read, .show = show, .is_path = is_path};
+}
+
+// As far as the text shows.
+bool overlap(const Config& first, const Config& second) {
+  const auto spelled = [](const Config& config) {
+    constexpr std::string_view kFile = "file://";
+    const std::string url = config.repo.substr(config.repo.starts_with(kFile) ? kFile.size() : 0);
+    return (Path((is_url(url) ? config.s3_endpoint + '/' : "") + url) / "").lexically_normal().string();
+  };
+  return spelled(first).starts_with(spelled(second)) || spelled(second).starts_with(spelled(first));
 }
 
 Result<> read_endpoints(Config& config, const Given& given) {
@@ -233,7 +266,7 @@ const std::vector<Setting>& settings() {
     {"etcd", "etcd_newcomer", name(&C::etcd_newcomer), "The member that `node add` or `node replace` last gave a place in that etcd. Its `serve-etcd` sets a former member's data aside."},
     {"etcd", "failover_timeout", duration(&C::failover_timeout, 50ms), "How long a primary may be silent before it is replaced. A broken connection does not wait for it.", kAtRestart},
 
-    {"Repository", "repo", {.read = read_repo, .is_path = true}, "A folder that every node mounts, or `s3://BUCKET/PREFIX`."},
+    {"Repository", "repo", place(&C::repo), "A folder that every node mounts, or `s3://BUCKET/PREFIX`."},
     {"Repository", "repo_key_file", secret(&C::repo_key), "With a key, everything in the repository is encrypted. Keep a copy away from the nodes."},
     {"Repository", "s3_endpoint", text(&C::s3_endpoint), "The S3 service's URL. `https` is required off loopback."},
     {"Repository", "s3_region", text(&C::s3_region), "Its region. Without it, `AWS_REGION` or `us-east-1`."},
@@ -246,10 +279,27 @@ const std::vector<Setting>& settings() {
     {"Repository", "repo_compression", number(&C::repo_compression, 0, 19), "The zstd level. 0 turns compression off.", kAtRestart},
     {"Repository", "archive_interval", duration(&C::archive_interval, 10ms), "The longest that saved log waits to be archived.", kAtRestart},
 
+    {"Second repository", "second_repo", place(&C::second_repo), "Another folder or bucket, which gets all log and backups too, and restores alone."},
+    {"Second repository", "second_repo_key_file", secret(&C::second_repo_key), "Its own key. Required if the first has one; it may be the same."},
+    {"Second repository", "second_s3_endpoint", twin("s3_endpoint"), "As `s3_endpoint`. This and the next eight take nothing from the first repository's settings."},
+    {"Second repository", "second_s3_region", twin("s3_region"), "As `s3_region`."},
+    {"Second repository", "second_s3_access_key", twin("s3_access_key"), "As `s3_access_key`."},
+    {"Second repository", "second_s3_secret_key_file", secret(&C::second_s3_secret_key), "As `s3_secret_key_file`."},
+    {"Second repository", "second_s3_credentials_file", twin("s3_credentials_file", true), "As `s3_credentials_file`."},
+    {"Second repository", "second_s3_credentials_command", twin("s3_credentials_command"), "As `s3_credentials_command`."},
+    {"Second repository", "second_s3_addressing", twin("s3_addressing"), "As `s3_addressing`."},
+    {"Second repository", "second_s3_ca_file", twin("s3_ca_file", true), "As `s3_ca_file`."},
+    {"Second repository", "second_repo_compression", twin("repo_compression"), "As `repo_compression`."},
+    {"Second repository", "second_backup_keep", twin("backup_keep"), "Its own `backup_keep`. Unset, it is the first's.", kSchedule},
+    {"Second repository", "second_backup_keep_monthly", twin("backup_keep_monthly"), "Its own `backup_keep_monthly`. Unset, it is the first's.", kSchedule},
+    {"Second repository", "second_log_keep", twin("log_keep"), "Its own `log_keep`. Unset, it is the first's.", kSchedule},
+
     {"Scheduled backups", "backup_at", {read_backup_time, show_backup_time}, "A time of day in UTC, such as `\"02:30\"`. Setting it turns the schedule on.", kSchedule},
     {"Scheduled backups", "backup_interval", duration(&C::backup_interval, 1s), "The time between backups, counted from `backup_at`.", kSchedule},
     {"Scheduled backups", "backup_full_every", number(&C::backup_full_every, 1, 1000), "One backup in this many is full, and the rest are incremental.", kSchedule},
     {"Scheduled backups", "backup_keep", number(&C::backup_keep, 0, 100'000), "How many complete backups to keep. 0 keeps all.", kSchedule},
+    {"Scheduled backups", "backup_keep_monthly", number(&C::backup_keep_monthly, 0, 12'000), "For how many months the first full backup of each is kept too. These outlive the log, and then restore to their end marks.", kSchedule},
+    {"Scheduled backups", "log_keep", duration(&C::log_keep, 0s), "How far back every moment stays restorable. Older backups outlive the log. `0s` keeps all log from the oldest backup that `backup_keep` keeps.", kSchedule},
     {"Scheduled backups", "backup_grace_intervals", number(&C::backup_grace_intervals, 0, 1000), "For how many of `backup_interval` any expiry leaves the last state of an earlier timeline restorable, in case this shard is a copy.", kSchedule},
     // A limit spares a disk or link that other programs need. Off, since backups give way to commits by
     // themselves, and no one rate suits both night and peak. See journal/order-on-links.md.
@@ -279,9 +329,10 @@ const std::vector<Setting>& settings() {
   return table;
 }
 
-constexpr std::array kSecrets = {&Config::peer_secret,        &Config::admin_token,   &Config::monitor_token,
-                                 &Config::superuser_password, &Config::etcd_password, &Config::repo_key,
-                                 &Config::s3_secret_key};
+constexpr std::array kSecrets = {
+    &Config::peer_secret,        &Config::admin_token,     &Config::monitor_token,
+    &Config::superuser_password, &Config::etcd_password,   &Config::repo_key,
+    &Config::s3_secret_key,      &Config::second_repo_key, &Config::second_s3_secret_key};
 
 std::size_t edit_distance(std::string_view from, std::string_view to) {
   std::vector<std::size_t> row(to.size() + 1);
@@ -382,7 +433,8 @@ Result<Config> finish(Config config, std::span<const std::string> overrides) {
     const auto [key, given] = TRY(split_assignment(assignment));
     TRY(apply(config, key, given));
   }
-  for (const Path& key : {config.tls.key, config.etcd_tls.key, config.s3_credentials_file})
+  for (const Path& key : {config.tls.key, config.etcd_tls.key, config.s3_credentials_file,
+                          config.for_second().s3_credentials_file})
     TRY(check_private(key));
   for (const auto member : kSecrets) {
     if (!(config.*member).file.empty()) config.*member = TRY(Secret::read((config.*member).file));
@@ -450,6 +502,21 @@ Result<> Config::set_shared(std::string_view key, const std::string& value) {
   return {};
 }
 
+Config Config::for_second() const {
+  const Config defaults;
+  Config second = *this;
+  for (const Setting& setting : settings()) {
+    if (setting.group == "Repository" && setting.key != "archive_interval")
+      (void)setting.field.read(second, {setting.field.show(defaults)});
+  }
+  for (const auto& [key, value] : second_values) (void)apply(second, key, {value});
+  second.repo = second_repo;
+  second.repo_key = second_repo_key;
+  second.s3_secret_key = second_s3_secret_key;
+  second.second_repo.clear();
+  return second;
+}
+
 Result<> Config::check_for_serving() const {
   const std::initializer_list<std::pair<std::string_view, bool>> needed = {
       {"shard", shard.empty()},
@@ -469,6 +536,13 @@ Result<> Config::check_for_serving() const {
   for (const auto& [key, missing] : needed) {
     if (missing)
       return fail(ErrorCode::kInvalid, "{} is not set; `tideline init` writes complete files", key);
+  }
+  if (!second_repo.empty() && overlap(*this, for_second()))
+    return fail(ErrorCode::kInvalid, "repo and second_repo overlap; give each a place of its own");
+  if (!second_repo.empty() && !repo_key.value.empty() && second_repo_key.value.empty()) {
+    return fail(ErrorCode::kInvalid,
+                "the first repository is encrypted, so the second needs a key too; make one with `openssl "
+                "rand -hex 32`, and name its file in second_repo_key_file");
   }
   for (const Address& used :
        {client_address, peer_address, admin_address, client_listen, peer_listen, admin_listen}) {

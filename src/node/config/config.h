@@ -80,11 +80,18 @@ struct Config {
   Path s3_ca_file;
   std::uint64_t repo_compression = 1;
 
+  std::string second_repo;  // Empty if there is none.
+  Secret second_repo_key;
+  Secret second_s3_secret_key;
+  std::map<std::string, std::string> second_values;  // Its other settings, by the keys of their twins.
+
   Duration archive_interval = 1s;
   std::optional<DailyTime> backup_at;
   Duration backup_interval = 24h;
   std::uint64_t backup_full_every = 7;  // Scheduled backups; those between are incremental.
   std::uint64_t backup_keep = 7;        // 0 never expires.
+  std::uint64_t backup_keep_monthly = 0;
+  Duration log_keep{};  // 0 is as long as backup_keep keeps backups.
   std::uint64_t backup_grace_intervals = 3;
   std::uint64_t backup_max_rate = 0;  // Bytes a second; 0 is no limit.
   Duration verify_interval{};         // 0 is never.
@@ -118,6 +125,9 @@ struct Config {
   // Each setting that the shard can hold, as text that is the same for equal values.
   [[nodiscard]] std::map<std::string, std::string> shared_values() const;
   [[nodiscard]] Result<> set_shared(std::string_view key, const std::string& value);
+
+  // The same, with the second repository and its retention in place of the first.
+  [[nodiscard]] Config for_second() const;
 
   [[nodiscard]] bool uses_tls() const { return !tls.certificate.empty(); }
 

@@ -1,6 +1,8 @@
 // The repository's options, from a node's settings.
 #pragma once
 
+#include <algorithm>
+
 #include "node/config/config.h"
 #include "repo/store/options.h"
 #include "txn/summary.h"
@@ -31,6 +33,11 @@ namespace tideline {
     options.runs_merged = 3;
   }
   return options;
+}
+
+// Between a primary's pulses, and between looks at the second repository.
+[[nodiscard]] inline Duration upkeep_interval(const Config& config) {
+  return std::clamp<Duration>(2 * config.archive_interval, 1s, 1min);
 }
 
 [[nodiscard]] inline repo::ScheduleOptions schedule_options(const Config& config) {

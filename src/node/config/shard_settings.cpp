@@ -106,7 +106,14 @@ Duration grace_of(const Config& config) {
          std::min(config.backup_interval, kLongestInterval);
 }
 
-Result<std::optional<repo::Keep>> retention(const StoredSettings& shard, const MemberFiles& files) {
+std::optional<repo::Keep::Log> log_to_keep(const Config& config) {
+  if (config.log_keep == Duration()) return std::nullopt;
+  const auto turns = config.backup_at ? config.log_keep / config.backup_interval : 0;
+  return repo::Keep::Log{config.log_keep, static_cast<std::size_t>(turns) + 1};
+}
+
+Result<std::optional<repo::Keep>> retention(const StoredSettings& shard, const MemberFiles& files,
+                                            WhichRepo which) {
   const bool settled = shard.values.contains("backup_keep") && shard.values.contains("backup_interval");
   if (!settled && !files.silent.empty()) {
     return fail(ErrorCode::kUnavailable,
@@ -120,17 +127,30 @@ Result<std::optional<repo::Keep>> retention(const StoredSettings& shard, const M
     wishes.push_back(with_values(wishes.back(), overruled(shard, file)));
   }
   repo::Keep most(0, {});
-  for (const Config& wish : wishes) {
-    // A span too long to count is as good as for ever.
-    if (wish.backup_keep == 0 ||
-        std::cmp_greater(wish.backup_keep, Duration::max() / 2 / wish.backup_interval))
-      return std::nullopt;
+  bool keeps_all = false;
+  bool keeps_all_log = false;
+  repo::Keep::Log log;
+  for (Config& wish : wishes) {
+    if (which == WhichRepo::kSecond) wish = wish.for_second();
     most.grace = std::max(most.grace, grace_of(wish));
+    most.months = std::max<std::size_t>(most.months, wish.backup_keep_monthly);
+    // A span too long to count is as good as for ever.
+    const bool for_ever = wish.backup_keep == 0 ||
+                          std::cmp_greater(wish.backup_keep, Duration::max() / 2 / wish.backup_interval);
+    const Duration window = for_ever ? Duration()
+                                     : static_cast<Duration::rep>(wish.backup_keep - 1) *
+                                           std::chrono::ceil<std::chrono::seconds>(wish.backup_interval);
+    keeps_all |= for_ever;
+    keeps_all_log |= for_ever && !log_to_keep(wish);
     most.backups = std::max<std::size_t>(most.backups, wish.backup_keep);
-    most.window =
-        std::max<Duration>(*most.window, static_cast<Duration::rep>(wish.backup_keep - 1) *
-                                             std::chrono::ceil<std::chrono::seconds>(wish.backup_interval));
+    most.window = std::max(*most.window, window);
+    const repo::Keep::Log wished = log_to_keep(wish).value_or(repo::Keep::Log{window, wish.backup_keep});
+    log = {std::max(log.span, wished.span), std::max(log.backups, wished.backups)};
   }
+  if (keeps_all_log) return std::nullopt;
+  if (keeps_all) most.backups = std::numeric_limits<std::size_t>::max();
+  if (std::ranges::any_of(wishes, [](const Config& wish) { return log_to_keep(wish).has_value(); }))
+    most.log = log;
   return most;
 }
 

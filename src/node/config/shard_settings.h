@@ -45,10 +45,16 @@ using SettingChanges = std::map<std::string, std::optional<std::string>>;
 // See repo/upkeep/grace.h.
 [[nodiscard]] Duration grace_of(const Config& config);
 
+// What `log_keep` asks for.
+[[nodiscard]] std::optional<repo::Keep::Log> log_to_keep(const Config& config);
+
+enum class WhichRepo : bool { kFirst, kSecond };
+
 // The most that the shard, or an edit that has not reached every file yet, would keep. Nothing for all.
 // Fails if the shard has no such values yet and a member is silent.
 [[nodiscard]] Result<std::optional<repo::Keep>> retention(const StoredSettings& shard,
-                                                          const MemberFiles& files);
+                                                          const MemberFiles& files,
+                                                          WhichRepo which = WhichRepo::kFirst);
 
 // Those of a file's values for the schedule that are neither the shard's nor what all files last agreed on.
 [[nodiscard]] SettingValues overruled(const StoredSettings& shard, const SettingValues& file);

@@ -121,9 +121,10 @@ Result<> SettingsKeeper::Lead::change(const SettingChanges& changes, const std::
   return {};
 }
 
-Result<std::optional<repo::Keep>> SettingsKeeper::Lead::retention(const std::stop_token& stop) {
+Result<std::optional<repo::Keep>> SettingsKeeper::Lead::retention(WhichRepo which,
+                                                                  const std::stop_token& stop) {
   const MemberFiles files = exchange(stop);
-  return tideline::retention(TRY(settle(files, {}, stop)), files);
+  return tideline::retention(TRY(settle(files, {}, stop)), files, which);
 }
 
 MemberFiles SettingsKeeper::Lead::exchange(const std::stop_token& stop) {

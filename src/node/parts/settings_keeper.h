@@ -27,7 +27,7 @@ class SettingsKeeper {
     Lead(Links& links, History history);
     [[nodiscard]] Result<> change(const SettingChanges& changes, const std::stop_token& stop);
     // From the repository and the members as they are now.
-    [[nodiscard]] Result<std::optional<repo::Keep>> retention(const std::stop_token& stop);
+    [[nodiscard]] Result<std::optional<repo::Keep>> retention(WhichRepo which, const std::stop_token& stop);
 
    private:
     void run(const std::stop_token& stop);

@@ -56,6 +56,16 @@ struct FailoverPlan {
   std::string best_owner;  // Who has it.
 };
 
+struct SecondRepoStatus {
+  std::string url;
+  std::string archiver;
+  Lsn archived;
+  Duration delay{};
+  std::optional<std::uint64_t> backups_lacking;  // Unknown until both repositories have answered.
+  Duration backup_delay{};                       // The age of the oldest of those.
+  std::string error;
+};
+
 struct NodeStatus {
   std::string name;
   NodeState state = NodeState::kCatchingUp;
@@ -79,6 +89,7 @@ struct NodeStatus {
   std::string archiver;         // On the primary: which node archives.
   std::string archive_error;    // On the primary: why archiving fails now.
   std::string safeguard_error;  // See repo::Presence::failure().
+  std::optional<SecondRepoStatus> second_repo;           // On the primary.
   std::vector<StandbyProgress> standbys;                 // On the primary.
   std::optional<FlowLimit> flow_limit;                   // Likewise.
   std::vector<sql::ReplicationSlot> slots;               // Likewise.

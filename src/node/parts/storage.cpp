@@ -87,15 +87,23 @@ void Storage::set_archived(Lsn archived, Lsn seen) {
   archived_ = std::max(archived_.load(), archived);
   const Lsn released = std::min(archived, seen);
   released_ = std::max(released_.load(), released);
-  log_->retention().set_archived(config_.repo.empty() ? Lsn::max() : released);
+  log_->retention().set_archived(config_.repo.empty() ? Lsn::max() : std::max(released, in_second()));
+}
+
+void Storage::note_in_second(const History& history, Lsn end) {
+  const std::scoped_lock lock(mutex_);
+  if (history == archived_under_) in_second_ = std::max(in_second(), end);
 }
 
 void Storage::enter_timeline() {
   History history = log_->history();
   const Lsn fork = archived_under_.fork_from(history);
+  std::unique_lock lock(mutex_);
   archived_under_ = std::move(history);
-  if (archived() <= fork) return;
-  archived_ = fork;
+  const Lsn was_in_second = in_second_.exchange(std::min(in_second(), fork));
+  lock.unlock();
+  if (std::max(archived(), was_in_second) <= fork) return;
+  archived_ = std::min(archived(), fork);
   released_ = std::min(released(), fork);
   log_->retention().cut_archived(fork);
 }

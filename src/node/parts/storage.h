@@ -71,6 +71,9 @@ class Storage final : public DataFolder {
   [[nodiscard]] Lsn archived() const { return archived_; }
   // How much of that has been seen.
   [[nodiscard]] Lsn released() const { return released_; }
+  // One of the two repositories holds all log of that history up to there, so set_archived() lets it go too.
+  void note_in_second(const History& history, Lsn end);
+  [[nodiscard]] Lsn in_second() const { return in_second_; }
   [[nodiscard]] Lender<Log>::Loan borrow_log() { return log_lender_.borrow(); }
 
  private:
@@ -84,6 +87,7 @@ class Storage final : public DataFolder {
   Lender<Log> log_lender_;
   std::atomic<Lsn> archived_{};
   std::atomic<Lsn> released_{};
+  std::atomic<Lsn> in_second_{};  // This and the next change under mutex_.
   History archived_under_;
   std::atomic<Lsn> needed_by_members_{};
   Lsn stored_need_;

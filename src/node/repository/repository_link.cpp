@@ -7,19 +7,35 @@ namespace tideline {
 Result<> RepositoryLink::open(const std::string& shard_id, RecordCache& records, Peers& peers) {
   tally_keeper_ = std::make_unique<TallyKeeper>(config_, records, peers);
   if (url().empty()) return {};
-  repo::RepositoryOptions options = repository_options(config_, shard_id);
-  options.all_read_frames = [&records] { return records.known().value_or(ShardRecord()).upgraded; };
-  auto opened = TRY(repo::Repository::open(options, tally_keeper_->tally()));
+  const auto options_for = [&](const Config& config) {
+    repo::RepositoryOptions options = repository_options(config, shard_id);
+    options.all_read_frames = [&records] { return records.known().value_or(ShardRecord()).upgraded; };
+    return options;
+  };
+  auto opened = TRY(repo::Repository::open(options_for(config_), tally_keeper_->tally()));
+  std::shared_ptr<repo::Repository> second;
+  if (!config_.second_repo.empty()) second = TRY(repo::Repository::open(options_for(config_.for_second())));
   const MutexLock lock(reloading_);
-  if (reloaded_) opened->reload(*reloaded_);
   repository_ = std::move(opened);
+  second_ = std::move(second);
+  if (reloaded_) use_reloaded();
   return {};
 }
 
 void RepositoryLink::reload(const Config& from_file) {
   const MutexLock lock(reloading_);
-  reloaded_ = repository_options(from_file);
-  if (repository_) repository_->reload(*reloaded_);
+  reloaded_ = from_file;
+  use_reloaded();
+}
+
+// The file may already have the two in each other's places, for the next start.
+void RepositoryLink::use_reloaded() {
+  const bool swapped =
+      !config_.repo.empty() && reloaded_->second_repo == config_.repo && reloaded_->repo != config_.repo;
+  const Config other = reloaded_->for_second();
+  if (repository_) repository_->reload(repository_options(swapped ? other : *reloaded_));
+  const Config& of_second = swapped ? *reloaded_ : other;
+  if (second_ && of_second.repo == second_->url()) second_->reload(repository_options(of_second));
 }
 
 }  // namespace tideline

@@ -1,12 +1,12 @@
 #pragma once
 
+#include "node/config/shard_settings.h"
 #include "node/repository/tally_keeper.h"
 #include "repo/store/repository.h"
 
 namespace tideline {
 
-// One repository as this node reaches it. Each duty in node/archiving is given the one that it works on.
-// Thread-safe.
+// The shard's repositories as this node reaches them. Thread-safe.
 class RepositoryLink {
  public:
   explicit RepositoryLink(const Config& config) : config_(config) {}
@@ -19,14 +19,25 @@ class RepositoryLink {
   [[nodiscard]] const std::string& url() const { return config_.repo; }
   // The rest is for those who know that open() has returned. This is null if the shard has none.
   [[nodiscard]] const std::shared_ptr<repo::Repository>& repository() const { return repository_; }
+  // Null if it has no second one. Only the node that counts there knows its tally.
+  [[nodiscard]] const std::shared_ptr<repo::Repository>& second() const { return second_; }
+  [[nodiscard]] const std::shared_ptr<repo::Repository>& one(WhichRepo which) const {
+    return which == WhichRepo::kFirst ? repository_ : second_;
+  }
+  [[nodiscard]] const std::shared_ptr<repo::Repository>& other_than(WhichRepo which) const {
+    return which == WhichRepo::kFirst ? second_ : repository_;
+  }
   [[nodiscard]] TallyKeeper& tally_keeper() const { return *tally_keeper_; }
 
  private:
+  void use_reloaded() REQUIRES(reloading_);
+
   const Config& config_;
   std::unique_ptr<TallyKeeper> tally_keeper_;
-  Mutex reloading_;  // Also held while repository_ is set.
+  Mutex reloading_;  // Also held while the next two are set.
   std::shared_ptr<repo::Repository> repository_;
-  std::optional<repo::RepositoryOptions> reloaded_ GUARDED_BY(reloading_);
+  std::shared_ptr<repo::Repository> second_;
+  std::optional<Config> reloaded_ GUARDED_BY(reloading_);
 };
 
 }  // namespace tideline

@@ -45,6 +45,7 @@ Leader::~Leader() {
   }
   service_.leader.withdraw();
   mending_.stop();
+  second_.reset();
   scheduler_.reset();
   settings_.reset();
   presence_.reset();
@@ -127,8 +128,13 @@ Result<> Leader::run(const std::string& why, Order* order) {
       return storage_.control().state().lacks_pages() ? repo::ScheduleOptions()
                                                       : schedule_options(links_.settings.current());
     };
-    const repo::Scheduler::Policy policy{schedule,
-                                         std::bind_front(&SettingsKeeper::Lead::retention, settings_.get())};
+    const auto retention = [this](WhichRepo which) {
+      return std::bind_front(&SettingsKeeper::Lead::retention, settings_.get(), which);
+    };
+    if (links_.repo.second())
+      second_ =
+          std::make_unique<SecondLead>(storage_, links_, *sender_, *archiver_, retention(WhichRepo::kSecond));
+    const repo::Scheduler::Policy policy{schedule, retention(WhichRepo::kFirst)};
     scheduler_ =
         repo::Scheduler::start(links_.repo.repository(), *instance.backups(), policy,
                                std::bind_front(back_up_on_standby, std::ref(storage_), std::ref(links_)));
@@ -365,11 +371,16 @@ std::vector<Consumer> Leader::consumers_of_log(const std::vector<StandbyProgress
   for (const StandbyProgress& standby : standbys)
     consumers.push_back({kReplay, standby.name, standby.replayed, usual_replay, standby.sound(),
                          !record.is_barred(standby.name)});
-  if (const repo::ArchiveStatus archive = archiver_ ? archiver_->status() : repo::ArchiveStatus();
-      archive.archived > Lsn()) {
+  if (const repo::ArchiveStatus archive = leading_archive(); archive.archived > Lsn()) {
     consumers.push_back({kArchive, "", archive.archived, kArchiveWindowBytes, !archive.failure});
   }
   return consumers;
+}
+
+repo::ArchiveStatus Leader::leading_archive() const {
+  repo::ArchiveStatus first = archiver_ ? archiver_->status() : repo::ArchiveStatus();
+  repo::ArchiveStatus second = second_ ? second_->duty().status() : repo::ArchiveStatus();
+  return second.archived > first.archived ? std::move(second) : std::move(first);
 }
 
 // After a failover, clean-up waits for the standbys that have yet to report.
@@ -454,7 +465,10 @@ std::string Leader::take_stop_asker() {
 }
 
 bool Leader::drain_archive(Instant deadline, const std::stop_token& stop) {
-  return !archiver_ || archiver_->drain(deadline, stop);
+  if (second_) second_->drain(now(), stop);  // So that both work at once.
+  const bool drained = !archiver_ || archiver_->drain(deadline, stop);
+  if (second_) second_->drain(deadline, stop);
+  return drained;
 }
 
 bool Leader::confirm_archived(Lsn to, Instant deadline, const std::stop_token& stop) {
@@ -478,6 +492,7 @@ void Leader::describe(NodeStatus& status) const {
   status.archived = std::max(status.archived, archive.archived);
   status.archiver = archiver_->holder();
   if (scheduler_) status.expiry_error = scheduler_->expiry_failure();
+  if (second_) status.second_repo = second_->status();
   status.archive_delay = archive.delay;
   if (archive.failure) status.archive_error = archive.failure->message;
   if (const auto failure = presence_ ? presence_->failure() : std::nullopt)

@@ -5,6 +5,7 @@
 
 #include "node/archiving/archive_duty.h"
 #include "node/archiving/presence.h"
+#include "node/archiving/second_lead.h"
 #include "node/duties/paused_mending.h"
 #include "node/parts/links.h"
 #include "node/parts/repairs.h"
@@ -74,6 +75,8 @@ class Leader {
   // Admits no more than all who work off the log can carry, and tells the others who is behind.
   void steer(const std::vector<StandbyProgress>& standbys);
   [[nodiscard]] std::vector<Consumer> consumers_of_log(const std::vector<StandbyProgress>& standbys) const;
+  // That of the repository which is further. Commits wait for no other.
+  [[nodiscard]] repo::ArchiveStatus leading_archive() const;
   [[nodiscard]] LogNeeds inherit_needs();
   void hold_log_for_members(const std::vector<StandbyProgress>& standbys);
 
@@ -103,6 +106,7 @@ class Leader {
   std::unique_ptr<repo::Presence> presence_;
   std::unique_ptr<SettingsKeeper::Lead> settings_;
   std::unique_ptr<repo::Scheduler> scheduler_;
+  std::unique_ptr<SecondLead> second_;
   struct MemberNeed {
     Lsn from;  // It may be older than this node's log, and so than the hold.
     Retention::Hold hold;

@@ -281,7 +281,8 @@ Result<> ArchiveIndex::record_expiry(Lsn before) {
   const Lsn recorded = TRY(expired_before());
   if (before <= recorded) return {};
   TRY(repository_->put(key_of(before), {}, stop_));
-  return repository_->remove(key_of(recorded), stop_);
+  const Result<> removed = repository_->remove(key_of(recorded), stop_);
+  return removed || lacks_right(removed.error()) ? Result<>() : removed;  // Only the highest counts.
 }
 
 Result<Lsn> ArchiveIndex::reach(Lsn from, Lsn until) {

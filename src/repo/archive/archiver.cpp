@@ -27,7 +27,7 @@ class StreamArchiver final : public Archiver {
  public:
   StreamArchiver(std::shared_ptr<Repository> repository, Log& log, const ArchiveOptions& options,
                  IfAbsent if_absent, std::shared_ptr<Leftover> leftover,
-                 std::shared_ptr<ArchiveFollower> follower)
+                 std::shared_ptr<ArchiveFollower> follower, OtherArchive other)
       : repository_(std::move(repository)),
         log_(log),
         options_(options),
@@ -35,6 +35,7 @@ class StreamArchiver final : public Archiver {
         leftover_(std::move(leftover)),
         follower_(std::move(follower)),
         if_absent_(if_absent),
+        source_(log, history_, std::move(other), options),
         thread_(start_task("archiver", [this](const std::stop_token& stop) { run(stop); })) {}
 
   const Watermark& archived() const override { return archived_; }
@@ -160,14 +161,23 @@ class StreamArchiver final : public Archiver {
     ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, history_, stop));
     const Lsn end = TRY(archive.end());
     finder_.emplace(history_, TRY(archive.time_before(end)));
-    next_ = batch_ = std::max(end, log_.start());
-    if (end != Lsn() && end < next_) {
-      report_error("archive.gap",
-                   "the repository lacks the log from {} to {}, which this node no longer has; "
-                   "take a new backup",
-                   end, next_);
-    }
+    next_ = batch_ = TRY(source_.start_after(end, stop));
+    if (end != Lsn() && end < next_) report_gap(end);
     return {};
+  }
+
+  void report_gap(Lsn from) const {
+    report_error("archive.gap",
+                 "the repository lacks the log from {} to {}, which this node no longer has; "
+                 "take a new backup",
+                 from, next_);
+  }
+
+  Result<> read_next(Lsn saved, Blob& records, const std::stop_token& stop) {
+    for (Lsn from = next_; (next_ = TRY(source_.read(from, saved, records, stop))) != from; from = next_)
+      report_gap(from);
+    if (records.size() > 0) return {};
+    return fail(ErrorCode::kUnavailable, "the node has no saved log past {} yet", next_);
   }
 
   Result<> begin_stream(const std::stop_token& stop) {
@@ -203,8 +213,8 @@ class StreamArchiver final : public Archiver {
     const std::size_t chunk_bytes = std::max<std::size_t>(options_.chunk_bytes, kMaxRecordBytes);
     if (!await_log(next_ + chunk_bytes, stop)) return std::nullopt;
     const Instant cut_at = now();
-    const Lsn saved = log_.saved().get();
-    if (!persist(stop, [&] { return read_chunk(log_, next_, saved, options_, records); }))
+    Lsn saved;
+    if (!persist(stop, [&] { return read_next(saved = log_.saved().get(), records, stop); }))
       return std::nullopt;
 
     if (chunks_cut_ == options_.chunks_in_batch * options_.batches_in_stream ||
@@ -217,7 +227,7 @@ class StreamArchiver final : public Archiver {
     next_ = next_ + records.size();
     const std::lock_guard lock(mutex_);
     uploads_[next_] = {uncut_since_.value_or(cut_at)};
-    if (next_ == saved) {
+    if (next_ >= saved) {
       uncut_since_.reset();
     } else if (saved.bytes_since(next_) < chunk_bytes) {
       uncut_since_ = cut_at;
@@ -291,6 +301,7 @@ class StreamArchiver final : public Archiver {
 
   // Only the task that cuts uses these.
   IfAbsent if_absent_;
+  LogOrOther source_;
   const std::uint64_t nonce_ = StreamName::new_nonce();
   std::optional<LandmarkFinder> finder_;
   Lsn next_;
@@ -317,9 +328,9 @@ class StreamArchiver final : public Archiver {
 std::unique_ptr<Archiver> Archiver::start(std::shared_ptr<Repository> repository, Log& log,
                                           const ArchiveOptions& options, IfAbsent if_absent,
                                           std::shared_ptr<Leftover> leftover,
-                                          std::shared_ptr<ArchiveFollower> follower) {
+                                          std::shared_ptr<ArchiveFollower> follower, OtherArchive other) {
   return std::make_unique<StreamArchiver>(std::move(repository), log, options, if_absent, std::move(leftover),
-                                          std::move(follower));
+                                          std::move(follower), std::move(other));
 }
 
 }  // namespace tideline::repo

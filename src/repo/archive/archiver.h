@@ -5,6 +5,7 @@
 
 #include "log/log.h"
 #include "repo/archive/leftover.h"
+#include "repo/archive/log_or_other.h"
 #include "repo/store/repository.h"
 
 namespace tideline::repo {
@@ -39,7 +40,8 @@ class Archiver {
                                          const ArchiveOptions& options,
                                          IfAbsent if_absent = IfAbsent::kCreate,
                                          std::shared_ptr<Leftover> leftover = nullptr,
-                                         std::shared_ptr<ArchiveFollower> follower = nullptr);
+                                         std::shared_ptr<ArchiveFollower> follower = nullptr,
+                                         OtherArchive other = {});
   virtual ~Archiver() = default;
 
   // The repository durably holds the log up to here. Zero until the archive's end has been found.

@@ -43,6 +43,8 @@ std::string entry_of(const BackupInfo& backup) {
                       {"kind", backup.parent.empty() ? "full" : "incremental"},
                       {"parent", backup.parent.empty() ? Json() : Json(backup.parent)},
                       {"timeline", backup.timeline.number},
+                      {"kept_by_hand", backup.kept_by_hand},
+                      {"outlives_log", backup.outlives_log},
                       {"failure", backup.failure.empty() ? Json() : Json(backup.failure)}};
   return entry.dump(-1, ' ', false, json::error_handler_t::replace);
 }

@@ -5,6 +5,7 @@
 
 #include "repo/archive/archive_index.h"
 #include "repo/archive/pulse.h"
+#include "repo/backup/kept_marks.h"
 #include "repo/backup/manifest.h"
 #include "runtime/task.h"
 
@@ -95,13 +96,29 @@ Result<BackupInfo> entry_for(Repository& repository, const std::string& id, cons
 
 }  // namespace
 
-const BackupInfo* unreadable_link(const BackupInfo& backup, const std::vector<BackupInfo>& backups) {
-  const BackupInfo* link = &backup;
-  for (std::size_t links = 0; links < backups.size(); ++links) {
-    if (link->refusal || (link->damaged && !link->start)) return link;
-    const auto parent = std::ranges::find(backups, link->parent, &BackupInfo::id);
+std::vector<const BackupInfo*> listed_chain(const BackupInfo& backup,
+                                            const std::vector<BackupInfo>& backups) {
+  std::vector<const BackupInfo*> chain = {&backup};
+  while (!chain.back()->parent.empty() && chain.size() <= backups.size()) {
+    const auto parent = std::ranges::find(backups, chain.back()->parent, &BackupInfo::id);
     if (parent == backups.end()) break;
-    link = &*parent;
+    chain.push_back(&*parent);
+  }
+  return chain;
+}
+
+Lsn replay_start_of(const BackupInfo& backup, const std::vector<BackupInfo>& backups) {
+  Lsn start = backup.start.value_or(Lsn());
+  bool child_is_exact = true;
+  for (const BackupInfo* link : listed_chain(backup, backups)) {
+    if (!std::exchange(child_is_exact, link->exact)) start = link->start.value_or(start);
+  }
+  return start;
+}
+
+const BackupInfo* unreadable_link(const BackupInfo& backup, const std::vector<BackupInfo>& backups) {
+  for (const BackupInfo* link : listed_chain(backup, backups)) {
+    if (link->refusal || (link->damaged && !link->start)) return link;
   }
   return nullptr;
 }
@@ -151,6 +168,7 @@ Result<std::vector<BackupInfo>> list_backups(Repository& repository, const std::
     return {};
   }));
   std::erase_if(backups, [](const BackupInfo& info) { return info.id.empty(); });
+  if (!backups.empty()) TRY(apply_marks(repository, backups, stop));
   std::ranges::sort(backups, {}, [](const BackupInfo& info) {
     return std::tuple(!info.start, info.start_timeline, info.start, info.started_at,
                       std::string_view(info.id));
@@ -186,6 +204,8 @@ Result<Overview> overview(Repository& repository, const std::stop_token& stop) {
     return backup.state == BackupState::kComplete && backup.end > seen.archive_end;
   };
   if (std::ranges::any_of(seen.backups, is_ahead)) TRY(look_at_archive());
+  // The first log may stay for such a backup alone.
+  if (std::ranges::any_of(seen.backups, &BackupInfo::outlives_log)) seen.from_beginning = false;
   seen.conflict = conflict_among(pulses);
   const auto pulse = std::ranges::find(pulses, seen.history, &Pulse::history);
   if (pulse != pulses.end() && pulse->saved <= seen.archive_end)

@@ -32,6 +32,9 @@ struct BackupInfo {
   bool damaged = false;  // An object that describes it is unreadable; it lists as failed.
   // If that is only out of reach, as for lack of a right. Nothing is then proven about the backup.
   std::optional<Error> refusal;
+  bool kept_by_hand = false;
+  bool outlives_log = false;  // It is promised to restore only to its end mark.
+  bool may_be_cold = false;   // So is every backup that builds on it.
 
   [[nodiscard]] bool scheduled() const { return id.contains(kScheduledSuffix); }
   // Whether it is complete, and its end mark is part of that history.
@@ -49,6 +52,13 @@ struct Outcome;
 // Oldest first: in log order within a history, and those that were given up before their successors.
 [[nodiscard]] Result<std::vector<BackupInfo>> list_backups(Repository& repository,
                                                            const std::stop_token& stop);
+
+// `backup` and those that it builds on, as far as they are listed, the full one last.
+[[nodiscard]] std::vector<const BackupInfo*> listed_chain(const BackupInfo& backup,
+                                                          const std::vector<BackupInfo>& backups);
+// The log stands in for an incremental that is not exact, and for those built on it.
+[[nodiscard]] Lsn replay_start_of(const BackupInfo& backup, const std::vector<BackupInfo>& backups);
+[[nodiscard]] inline bool says_cold(std::string_view failure) { return failure.contains(kInColdStorage); }
 
 // The first among `backup` and those that it builds on of which the list could learn nothing. Else null.
 [[nodiscard]] const BackupInfo* unreadable_link(const BackupInfo& backup,

@@ -6,20 +6,60 @@ namespace tideline::repo {
 namespace {
 
 constexpr const char* kPinsFolder = "pins";
+constexpr std::uint64_t kFirstIdForOther = 0x07E4'07E4'0700'0000;
+constexpr std::uint64_t kIdsForOther = 0x100'0000;
+
+std::string holder_for(const std::string& other_url) { return "the other repository, " + other_url; }
 
 std::string key_of(const Pin& pin) {
   return fmt::format("{}/{}", kPinsFolder, numbered_name<2>({pin.from.offset(), pin.id}));
 }
 
-}  // namespace
-
-Result<std::vector<Pin>> named_pins(Repository& repository, const std::stop_token& stop) {
+Result<std::vector<Pin>> stored_pins(Repository& repository, const std::stop_token& stop) {
   std::vector<Pin> pins;
   for (const auto& object : TRY(repository.list(kPinsFolder, stop)).objects) {
     if (const auto numbers = numbers_in<2>(object.name))
       pins.push_back({numbers->back(), Lsn(numbers->front())});
   }
   return pins;
+}
+
+}  // namespace
+
+bool Pin::is_for_other() const { return id >= kFirstIdForOther && id < kFirstIdForOther + kIdsForOther; }
+
+Result<std::vector<Pin>> named_pins(Repository& repository, const std::stop_token& stop) {
+  std::vector<Pin> pins = TRY(stored_pins(repository, stop));
+  std::uint64_t last = 0;
+  for (const Pin& pin : pins) {
+    if (pin.is_for_other()) last = std::max(last, pin.id);
+  }
+  std::erase_if(pins, [&](const Pin& pin) { return pin.is_for_other() && pin.id < last; });
+  return pins;
+}
+
+Result<> move_pin_for_other(Repository& repository, Lsn from, const std::string& other_url,
+                            const std::stop_token& stop) {
+  Pin moved{kFirstIdForOther, from};
+  std::vector<std::string> former;
+  for (const Pin& pin : TRY(stored_pins(repository, stop))) {
+    if (!pin.is_for_other()) continue;
+    moved.id = std::max(moved.id, pin.id + 1);
+    former.push_back(key_of(pin));
+  }
+  Bytes contents;
+  Encoder(contents).put(wall_now()).put_raw(holder_for(other_url));
+  TRY(repository.put(key_of(moved), contents, stop));
+  TRY(repository.tidy(former, stop));
+  return {};
+}
+
+Result<std::optional<Pin>> pin_for_other(Repository& repository, const std::string& other_url,
+                                         const std::stop_token& stop) {
+  for (Pin& pin : TRY(list_pins(repository, stop))) {
+    if (pin.is_for_other() && pin.holder == holder_for(other_url)) return std::move(pin);
+  }
+  return std::nullopt;
 }
 
 std::string Pin::describe() const {
@@ -43,8 +83,8 @@ Result<> place_pin(Repository& repository, const PastMoment& moment, std::uint64
 
 Result<bool> release_pin(Repository& repository, std::uint64_t id, const std::stop_token& stop) {
   std::vector<std::string> keys;
-  for (const Pin& pin : TRY(named_pins(repository, stop))) {
-    if (pin.id == id) keys.push_back(key_of(pin));
+  for (const Pin& pin : TRY(stored_pins(repository, stop))) {
+    if (pin.id == id || (pin.is_for_other() && Pin{id}.is_for_other())) keys.push_back(key_of(pin));
   }
   if (!keys.empty()) TRY(repository.remove_all(keys, stop));
   return !keys.empty();

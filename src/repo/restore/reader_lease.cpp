@@ -105,8 +105,9 @@ Result<std::optional<Lsn>> held_by_readers(Repository& repository, bool tidy, co
     }
   }
   // After the leases, since a restore places its pin before it drops its lease.
-  for (const Pin& pin : TRY(named_pins(repository, stop)))
-    held = std::min(held.value_or(Lsn::max()), pin.from);
+  for (const Pin& pin : TRY(named_pins(repository, stop))) {
+    if (!pin.is_for_other()) held = std::min(held.value_or(Lsn::max()), pin.from);
+  }
   return held;
 }
 

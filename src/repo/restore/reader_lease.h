@@ -38,8 +38,8 @@ class ReaderLease {
 // Whether a lease was renewed just now. It goes by the clock, and so may only spare work.
 [[nodiscard]] Result<bool> is_being_read(Repository& repository, const std::stop_token& stop);
 
-// The oldest position that a reader or a pin holds. With `tidy`, it removes the leases of readers that are
-// gone.
+// The oldest position that a reader or a restore's pin holds. With `tidy`, it removes the leases of readers
+// that are gone.
 [[nodiscard]] Result<std::optional<Lsn>> held_by_readers(Repository& repository, bool tidy,
                                                          const std::stop_token& stop);
 

@@ -41,6 +41,14 @@ class Planner {
     const auto seen_whole = archive_.require_quickly(plan_.replay_start, plan_.target,
                                                      quick_ ? kBatchesInAQuickPlan : kAnyNumber);
     if (!seen_whole && seen_whole.error().code == ErrorCode::kCorrupt) {
+      if (const BackupInfo* last = plan_.backups.empty() ? nullptr : &plan_.backups.back();
+          last != nullptr && last->outlives_log && last->end < plan_.target) {
+        return fail(
+            ErrorCode::kInvalid,
+            "the log up to {0} has expired. Backup {1} outlives it, and restores to its end mark, {2}: "
+            "give --backup {1} and no target",
+            plan_.target, last->id, last->end);
+      }
       return fail(ErrorCode::kCorrupt,
                   "{}; put it back, or restore to a position before the gap with --to-lsn",
                   seen_whole.error().message);
@@ -122,6 +130,12 @@ class Planner {
   }
 
   Result<Lsn> resolve_end() {
+    if (const auto named = std::ranges::find(backups_, target_.backup, &BackupInfo::id);
+        named != backups_.end() && named->outlives_log && named->end != Lsn()) {
+      plan_.warnings.push_back(
+          fmt::format("backup {} outlives the log, so the target is its end mark", named->id));
+      return named->end;
+    }
     // A complete backup proves that the archive once reached its end mark.
     Lsn end = end_;
     for (const BackupInfo& backup : backups_) {

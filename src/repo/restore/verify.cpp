@@ -21,6 +21,20 @@ constexpr std::size_t kMaxThreads = 16;
 constexpr std::size_t kMaxProblems = 1000;
 constexpr std::size_t kChunksAtOnce = 1000;
 
+// Where a backup is only kept for the record, cold storage is no fault.
+Result<> unless_cold(const BackupInfo& backup, const Result<>& checked) {
+  return !checked && backup.may_be_cold && says_cold(checked.error().message) ? Result<>() : checked;
+}
+
+bool may_be_cold(const std::string& folder, const std::string& name, const std::vector<BackupInfo>& backups) {
+  const std::optional<ChunkName> chunk = ChunkName::parse(name);
+  return std::ranges::any_of(backups, [&](const BackupInfo& backup) {
+    return backup.may_be_cold &&
+           (chunk ? chunk->start < backup.end && chunk->end >= backup.start
+                  : (folder + '/').starts_with(fmt::format("{}/{}/", kBackupsFolder, backup.id)));
+  });
+}
+
 class Verifier {
  public:
   Verifier(std::shared_ptr<Repository> repository, const VerifyRequest& request, Progress& progress,
@@ -111,8 +125,12 @@ class Verifier {
       for (const auto& object : listing.objects) progress_.total += object.bytes;
       for (const std::string& name : listing.folders) folders.push_back(folders[i] + '/' + name);
     }
+    const std::vector<BackupInfo> backups = TRY(list_backups(*repository_, stop_));
     for (const std::string& folder : folders) {
       Listing listing = TRY(list_own(folder));
+      std::erase_if(listing.objects, [&](const Listing::Object& object) {
+        return listing.cold.contains(object.name) && may_be_cold(folder, object.name, backups);
+      });
       for (Listing::Object& object : listing.objects) object.name = folder + '/' + object.name;
       TRY(read_objects(listing.objects));
     }
@@ -191,8 +209,12 @@ class Verifier {
     for (const BackupInfo& backup : backups) {
       if (backup.damaged) TRY(note(Result<>(fail(ErrorCode::kCorrupt, "{}", backup.failure))));
       if (backup.state != BackupState::kComplete) continue;
-      TRY(note(check_backup(backup)));
+      TRY(note(unless_cold(backup, check_backup(backup))));
       if (!backup.restorable_on(archive.history())) continue;
+      if (backup.outlives_log) {
+        TRY(note(unless_cold(backup, archive.require(replay_start_of(backup, backups), backup.end))));
+        continue;
+      }
       from = std::min(from, backup.start.value_or(Lsn()));
       to = std::max(to, backup.end);
     }
@@ -222,7 +244,7 @@ class Verifier {
   Result<bool> has_expired_until(Lsn until, ArchiveIndex& archive) const {
     if (until > TRY(archive.expired_before())) return false;
     return std::ranges::none_of(TRY(list_backups(*repository_, stop_)), [&](const BackupInfo& backup) {
-      return backup.restorable_on(archive.history()) && backup.start < until;
+      return backup.restorable_on(archive.history()) && !backup.outlives_log && backup.start < until;
     });
   }
 
@@ -244,6 +266,8 @@ class Verifier {
     const History history = TRY(open_archive()).history();
     for (const BackupInfo& backup : backups) {
       if (backup.parent.empty() || !backup.restorable_on(history)) continue;
+      const std::vector<const BackupInfo*> chain = listed_chain(backup, backups);
+      if (backup.outlives_log || (chain.size() > 1 && chain[1]->outlives_log)) continue;
       const Outcome manifest = TRY(BackupFolder(*repository_, backup.id, stop_).manifest());
       if (manifest.exact())
         TRY(note(check_against_log(repository_, backup.id, manifest.plan, history, stop_)));

@@ -84,10 +84,6 @@ bool tells_of_lapse(const Error& error) {
 
 }  // namespace
 
-bool lacks_right(const Error& error) {
-  return error.code == ErrorCode::kDenied && error.message.contains("HTTP 403 AccessDenied");
-}
-
 std::string crc32c_text(ByteView body) {
   const std::uint32_t big_endian = std::byteswap(crc32c(body));
   return to_base64(bytes_of(big_endian));

@@ -35,9 +35,6 @@ struct S3Answer {
   std::string content_range;
 };
 
-// Whether S3 has accepted the credentials, and refused them the right.
-[[nodiscard]] bool lacks_right(const Error& error);
-
 // Thread-safe.
 class S3Client {
  public:

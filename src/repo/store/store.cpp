@@ -6,6 +6,10 @@
 
 namespace tideline::repo {
 
+bool lacks_right(const Error& error) {
+  return error.code == ErrorCode::kDenied && error.message.contains("HTTP 403 AccessDenied");
+}
+
 Result<std::unique_ptr<Store>> Store::open(const RepositoryOptions& options) {
   constexpr std::string_view kFile = "file://";
   constexpr std::string_view kS3 = "s3://";

@@ -70,6 +70,9 @@ struct Listing {
   std::set<std::string> cold;  // Those of the objects that cannot be read until they are fetched back.
 };
 
+// Whether S3 has accepted the credentials, and refused them the right.
+[[nodiscard]] bool lacks_right(const Error& error);
+
 // What became of objects that are no longer needed.
 enum class Removal : std::uint8_t {
   kGone,

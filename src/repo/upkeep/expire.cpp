@@ -9,12 +9,14 @@
 #include "repo/archive/landmarks.h"
 #include "repo/archive/refill.h"
 #include "repo/backup/failed_backups.h"
+#include "repo/backup/kept_marks.h"
 #include "repo/backup/known_damage.h"
 #include "repo/backup/manifest.h"
 #include "repo/restore/pin.h"
 #include "repo/restore/reader_lease.h"
 #include "repo/runs/run.h"
 #include "repo/upkeep/grace.h"
+#include "repo/upkeep/long_keep.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
 
@@ -43,6 +45,7 @@ class Expirer {
   Result<Expiry> run(const Keep& keep) {
     const std::optional<Pulse> primary = TRY(sole_pulse(repository_, stop_));
     const std::vector<std::string> ids = TRY(list_backup_ids(repository_, stop_));
+    const std::vector<std::string> marks = TRY(mark_names(repository_, stop_));
     TRY(decide(keep));
     // Children go first, so that no complete backup ever lacks its parent.
     std::vector<std::string> doomed;
@@ -51,7 +54,8 @@ class Expirer {
       if (!listed_.contains(id) && TRY(is_leftover(id))) doomed.push_back(id);
     }
     TRY(fault_point("expire.before_marks"));
-    for (const std::string& id : doomed) TRY(mark(id));
+    TRY(mark_those_that_outlive_log());
+    TRY(condemn(doomed));
     TRY(fault_point("expire.after_marks"));
     // A reader that this misses will see that the plans are gone.
     if (const auto held = TRY(held_by_readers(repository_, false, stop_));
@@ -68,12 +72,15 @@ class Expirer {
     TRY(remove_log());
     TRY(fault_point("expire.after_log"));
     for (const std::string& id : doomed) TRY(remove_backup(id));
+    // A backup that is on its way from the other repository may have its mark already.
+    if (held_ == Lsn::max()) TRY(remove_all(spent_marks(marks, expiry_.kept)));
+    if (!unmarked_.empty()) TRY(mark_those_that_outlive_log());
     TRY(grace_.tidy());
     if (unrecorded_cut_) {
       const Result<> recorded =
           TRY(ArchiveIndex::open_timeline(repository_, 0, stop_)).record_expiry(*unrecorded_cut_);
-      expiry_.still_full = lacks_room(recorded);  // A bucket may take minutes to see that it has room.
-      if (!expiry_.still_full) TRY(recorded);
+      expiry_.still_full |= lacks_room(recorded);  // A bucket may take minutes to see that it has room.
+      if (!lacks_room(recorded)) TRY(recorded);
     }
     if (!dry_run_) {
       TRY(repository_.store().sweep(wall_now() - kAbandonedUploadAge, stop_));
@@ -99,6 +106,7 @@ class Expirer {
       }
       return archive.require(chain.back().plan.start.position, backup.end);
     }();
+    if (!whole && backup.may_be_cold && says_cold(whole.error().message)) return true;
     if (!whole && (whole.error().code == ErrorCode::kCorrupt || whole.error().code == ErrorCode::kNotFound))
       return false;
     TRY(whole);
@@ -157,9 +165,8 @@ class Expirer {
 
   // The window is a second condition, so that a clock which is ahead cannot empty the repository.
   Result<const BackupInfo*> oldest_to_keep(const std::vector<BackupInfo>& backups, const Keep& keep,
-                                           WallTime window_start, ArchiveIndex& archive) {
-    const KnownDamage damage = TRY(KnownDamage::read(repository_, stop_));
-    archive.distrust(damage.objects);
+                                           WallTime window_start, ArchiveIndex& archive,
+                                           const KnownDamage& damage) {
     bool any_counts = false;
     std::size_t counted = 0;
     for (const BackupInfo& backup : std::views::reverse(backups)) {
@@ -177,14 +184,67 @@ class Expirer {
     });
   }
 
+  // The newest backup from which all of that span restores. Null if none is so old.
+  Result<const BackupInfo*> first_with_log(const std::vector<BackupInfo>& backups, const Keep& keep,
+                                           ArchiveIndex& archive, const KnownDamage& damage) {
+    const WallTime span_start = wall_now() - std::chrono::ceil<WallTime::duration>(keep.log->span);
+    std::size_t counted = 0;
+    for (const BackupInfo& backup : std::views::reverse(backups)) {
+      if (unreadable_link(backup, backups) != nullptr || !TRY(counts(backup, archive, damage))) continue;
+      if (!keep.window || backup.scheduled()) ++counted;
+      if (backup.outlives_log || (counted >= keep.log->backups && backup.ended_at <= span_start))
+        return &backup;
+    }
+    return nullptr;
+  }
+
+  // By hand or by month, with those that they build on.
+  Result<std::set<std::string>> kept_for_long(const std::vector<BackupInfo>& backups, std::size_t months,
+                                              ArchiveIndex& archive, const KnownDamage& damage) {
+    std::set<std::string> ids;
+    const auto add = [&](const BackupInfo& backup) {
+      for (const BackupInfo* link : listed_chain(backup, backups)) ids.insert(link->id);
+    };
+    for (const BackupInfo& backup : backups) {
+      if (backup.kept_by_hand) add(backup);
+    }
+    for (const auto& [month, candidates] : last_months(backups, months)) {
+      std::size_t sound = 0;
+      while (candidates.size() > 1 && sound < candidates.size() &&
+             !TRY(counts(*candidates[sound], archive, damage)))
+        ++sound;
+      add(*candidates[sound < candidates.size() ? sound : 0]);
+    }
+    return ids;
+  }
+
+  // Before their log goes, or that would look lost. Without room it is tried again afterwards.
+  Result<> mark_those_that_outlive_log() {
+    if (dry_run_) return {};
+    for (const BackupInfo& backup : std::exchange(unmarked_, {})) {
+      const Result<> marked = store_mark(repository_, KeptMark::kOutlivesLog, backup, stop_);
+      if (!lacks_room(marked)) TRY(marked);
+      if (!marked) unmarked_.push_back(backup);
+    }
+    expiry_.still_full = !unmarked_.empty();
+    return {};
+  }
+
   Result<> decide(const Keep& keep) {
     const std::vector<BackupInfo> earlier = TRY(list_backups(repository_, stop_));
     TRY(require_no_refusal(earlier));
     const WallTime window_start =
         keep.window ? wall_now() - std::chrono::ceil<WallTime::duration>(*keep.window) : WallTime::max();
     ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_));
-    const BackupInfo* oldest_kept = TRY(oldest_to_keep(earlier, keep, window_start, archive));
+    const KnownDamage damage = TRY(KnownDamage::read(repository_, stop_));
+    archive.distrust(damage.objects);
+    const BackupInfo* oldest_kept = TRY(oldest_to_keep(earlier, keep, window_start, archive, damage));
+    const BackupInfo* with_log = keep.log ? TRY(first_with_log(earlier, keep, archive, damage)) : oldest_kept;
+    if (oldest_kept != nullptr) oldest_kept = with_log == nullptr ? nullptr : std::min(oldest_kept, with_log);
     held_ = TRY(held_by_readers(repository_, !dry_run_, stop_)).value_or(Lsn::max());
+    const std::vector<Pin> pins = TRY(named_pins(repository_, stop_));
+    Lsn spared_from = held_;
+    for (const Pin& pin : pins) spared_from = std::min(spared_from, pin.from);
     std::set<std::string> outdated;
     for (const BackupInfo& backup : earlier) {
       if (oldest_kept == nullptr || &backup == oldest_kept) break;
@@ -193,7 +253,7 @@ class Expirer {
       // A copy of the shard begins a timeline, so only the backups of earlier ones can be the original's.
       if (backup.timeline != archive.history().newest() && TRY(has_grace(backup.id, "backup " + backup.id)))
         continue;
-      if (backup.start.value_or(Lsn()) < held_) outdated.insert(backup.id);
+      if (backup.start.value_or(Lsn()) < spared_from) outdated.insert(backup.id);
     }
 
     // A backup that this second listing misses will see those that the first one showed. It then
@@ -216,20 +276,32 @@ class Expirer {
         link = std::ranges::find(backups, link->parent, &BackupInfo::id);
       }
     }
-    expiry_.log_kept_from = oldest_kept == nullptr ? Lsn() : oldest_kept->start.value_or(Lsn());
-    for (const Pin& pin : TRY(named_pins(repository_, stop_)))
-      spare_log(pin.from, fmt::format("the restore on demand with pin {}", pin.name()));
+    expiry_.log_kept_from = with_log == nullptr ? Lsn() : with_log->start.value_or(Lsn());
+    for (const Pin& pin : pins) {
+      spare_log(pin.from,
+                fmt::format("the {} with pin {}",
+                            pin.is_for_other() ? "other repository" : "restore on demand", pin.name()));
+    }
     spare_log(held_, "a running restore or verification");
+    const Lsn wanted_from = expiry_.log_kept_from;
+    const std::set<std::string> for_long = TRY(kept_for_long(backups, keep.months, archive, damage));
     for (const BackupInfo& backup : backups) {
-      const bool kept = needed.contains(backup.id);
+      const bool kept = needed.contains(backup.id) || for_long.contains(backup.id);
       (kept ? expiry_.kept : expiry_.removed).push_back(backup);
       if (kept && backup.damaged && !backup.start)
         expiry_.spared.push_back(fmt::format("backup {} cannot be read, and so is left alone", backup.id));
-      if (kept) expiry_.log_kept_from = std::min(expiry_.log_kept_from, backup.start.value_or(Lsn::max()));
+      if (needed.contains(backup.id) && backup.start && !backup.outlives_log &&
+          (!keep.log || backup.start >= wanted_from || backup.state != BackupState::kComplete))
+        expiry_.log_kept_from = std::min(expiry_.log_kept_from, replay_start_of(backup, backups));
     }
-    if (oldest_kept != nullptr && archive.history().entries().size() > 1 && TRY(archive.covering(Lsn())) &&
+    if (with_log != nullptr && archive.history().entries().size() > 1 && TRY(archive.covering(Lsn())) &&
         TRY(has_grace(Grace::kFirstLog, "the first log")))
       expiry_.log_kept_from = Lsn();
+    for (BackupInfo& backup : expiry_.kept) {
+      if (backup.end == Lsn() || replay_start_of(backup, backups) >= expiry_.log_kept_from) continue;
+      own_logs_.push_back({replay_start_of(backup, backups), backup.end});
+      if (!std::exchange(backup.outlives_log, true)) unmarked_.push_back(backup);
+    }
     return {};
   }
 
@@ -238,8 +310,9 @@ class Expirer {
     const auto contents = TRY(folder.contents());
     if (!contents.expired && (contents.lease || contents.has_plan)) return false;
     if (!TRY(is_provably_own(folder))) return false;
-    if (contents.expired) return held_ == Lsn::max();  // It may have been marked just as a reader began.
-    return fence(id);
+    // It may have been marked just as a reader began, or be on its way from the other repository.
+    if (held_ != Lsn::max()) return false;
+    return contents.expired ? true : fence(id);
   }
 
   // An object's checksum covers the shard's id and its own key.
@@ -253,12 +326,24 @@ class Expirer {
   }
 
   // Losing its plan ends a backup. The mark tells readers that this was meant.
-  Result<> mark(const std::string& id) {
-    if (dry_run_) return {};
-    const BackupFolder folder(repository_, id, stop_);
-    const Result<> marked = repository_.put(folder.key(BackupFolder::kExpired), {}, stop_);
-    if (!lacks_room(marked)) TRY(marked);
-    return repository_.remove(folder.key(BackupFolder::kPlan), stop_);
+  Result<> condemn(const std::vector<std::string>& ids) {
+    if (dry_run_ || ids.empty()) return {};
+    const auto key = [&](const std::string& id, const char* name) {
+      return BackupFolder(repository_, id, stop_).key(name);
+    };
+    for (const std::string& id : ids) {
+      const Result<> marked = repository_.put(key(id, BackupFolder::kExpired), {}, stop_);
+      if (!lacks_room(marked)) TRY(marked);
+      // A `backup keep` that this misses will see the mark.
+      const auto backup = std::ranges::find(expiry_.removed, id, &BackupInfo::id);
+      if (backup != expiry_.removed.end() &&
+          TRY(repository_.store().has(key_of(KeptMark::kByHand, *backup), stop_))) {
+        TRY(repository_.remove(key(id, BackupFolder::kExpired), stop_));
+        return fail(ErrorCode::kConflict, "backup {} has just been kept by hand; try again", id);
+      }
+      TRY(repository_.remove(key(id, BackupFolder::kPlan), stop_));
+    }
+    return {};
   }
 
   Result<> remove_all(const std::vector<std::string>& keys) {
@@ -343,6 +428,14 @@ class Expirer {
           emptied = false;
           break;
         }
+        // Also the one that ends at such a backup's start, which shows that the archive got there.
+        const auto is_needed_by = [&](const OwnLog& log) {
+          return chunk.start < log.to && chunk.end >= log.from;
+        };
+        if (std::ranges::any_of(own_logs_, is_needed_by)) {
+          emptied = false;
+          continue;
+        }
         keys.push_back(chunk.key);
         bytes_removed_ += chunk.stored_bytes;
       }
@@ -358,6 +451,13 @@ class Expirer {
   Grace grace_;
   std::set<std::string> listed_;
   Lsn held_;  // By readers.
+  // Of the backups that outlive the log.
+  struct OwnLog {
+    Lsn from;
+    Lsn to;
+  };
+  std::vector<OwnLog> own_logs_;
+  std::vector<BackupInfo> unmarked_;
   std::optional<Lsn> unrecorded_cut_;
   Expiry expiry_;
   std::atomic<std::uint64_t> bytes_removed_ = 0;

@@ -27,7 +27,16 @@ struct Keep {
 
   std::size_t backups;  // At least 1.
   std::optional<Duration> window;
-  Duration grace{};  // For what an earlier timeline left; see grace.h.
+  Duration grace{};        // For what an earlier timeline left; see grace.h.
+  std::size_t months = 0;  // One backup of each stays too, and outlives the log; see long_keep.h.
+
+  // Every moment of `span` stays restorable, and older backups outlive the log. The log of the last `backups`
+  // stays in any case, so that a clock which is ahead cannot take it.
+  struct Log {
+    Duration span{};
+    std::size_t backups = 1;
+  };
+  std::optional<Log> log;
 };
 
 // Keeps the newest complete backups, the running ones, those that they build on, and all the log that any

@@ -41,19 +41,6 @@ void forget_between(std::vector<Span>& spans, Lsn from, Lsn to) {
   spans = std::move(rest);
 }
 
-// The log stands in for an incremental that is not exact, and for those built on it.
-Lsn replay_start_of(const BackupInfo& backup, const std::vector<BackupInfo>& backups) {
-  Lsn start = *backup.start;
-  const BackupInfo* link = &backup;
-  for (std::size_t links = 0; links < backups.size(); ++links) {
-    const auto parent = std::ranges::find(backups, link->parent, &BackupInfo::id);
-    if (parent == backups.end()) break;
-    if (!link->exact) start = parent->start.value_or(start);
-    link = &*parent;
-  }
-  return start;
-}
-
 }  // namespace
 
 bool Coverage::has_seen(Lsn from, Lsn to) const {
@@ -101,7 +88,7 @@ std::vector<Inspection::Range> Inspection::restorable() const {
   for (std::size_t known = 0; std::exchange(known, whole.size()) < whole.size();) {
     for (const BackupInfo& backup : overview.backups) {
       if (!backup.restorable_on(overview.history) || losses.backups.contains(backup.id)) continue;
-      if (whole.contains(backup.parent) && whole.insert(backup.id).second)
+      if (whole.contains(backup.parent) && whole.insert(backup.id).second && !backup.outlives_log)
         replay(replay_start_of(backup, overview.backups), backup.end);
     }
   }
@@ -205,7 +192,7 @@ Result<> Inspector::survey(Repository& repository, const std::stop_token& stop) 
   found_.log_needed_from = seen.from_beginning ? Lsn() : Lsn::max();
   for (const BackupInfo& backup : seen.backups) {
     if (backup.damaged) losses.backups[backup.id] = backup.failure;
-    if (backup.restorable_on(seen.history))
+    if (backup.restorable_on(seen.history) && !backup.outlives_log)
       found_.log_needed_from = std::min(found_.log_needed_from, *backup.start);
   }
   forget_between(losses.gaps, Lsn(), found_.log_needed_from);
@@ -310,6 +297,8 @@ Result<> Inspector::check_log(ArchiveIndex& archive, Lsn from, Lsn to) {
 }
 
 Result<> Inspector::check_backup(Repository& repository, const std::string& id, const std::stop_token& stop) {
+  const std::vector<BackupInfo>& backups = found_.overview.backups;
+  const BackupInfo& backup = *std::ranges::find(backups, id, &BackupInfo::id);
   const auto checked = [&]() -> Result<> {
     if (const auto key = damaged_in_backup(damaged_objects(found_.findings), id))
       return fail(ErrorCode::kCorrupt, "{} is damaged", *key);
@@ -317,13 +306,20 @@ Result<> Inspector::check_backup(Repository& repository, const std::string& id, 
     credit_ -= static_cast<std::int64_t>(plan.slice_count()) / kNamesInListing;
     if (!plan.parent.empty() && !found_.losses.backups.contains(plan.parent))
       TRY(BackupFolder(repository, plan.parent, stop).manifest());
-    return {};
+    if (!backup.outlives_log || !backup.restorable_on(found_.overview.history)) return {};
+    return TRY(ArchiveIndex::open(repository, found_.overview.history, stop))
+        .require(replay_start_of(backup, backups), backup.end);
   }();
   --credit_;
   if (!checked && !is_about_contents(checked.error())) return checked;
   found_.coverage.seen_backups.insert(id);
   found_.losses.backups.erase(id);
-  if (!checked) found_.losses.backups[id] = checked.error().message;
+  found_.cold.erase(id);
+  if (!checked && backup.may_be_cold && says_cold(checked.error().message)) {
+    found_.cold.insert(id);
+  } else if (!checked) {
+    found_.losses.backups[id] = checked.error().message;
+  }
   return {};
 }
 

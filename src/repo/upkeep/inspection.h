@@ -46,6 +46,7 @@ struct Inspection {
   std::optional<Verification> verification;  // The last.
   std::vector<Finding> findings;
   std::vector<Pin> pins;
+  std::set<std::string> cold;  // Backups that outlive the log, and lie in cold storage. That is no loss.
   Lsn log_needed_from = Lsn::max();  // Zero while the archive alone is meant to restore the shard.
 
   // By the end mark at which a range begins: a time in the log that is not before it. Zero if it has none.

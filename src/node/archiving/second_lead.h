@@ -1,0 +1,43 @@
+#pragma once
+
+#include "node/archiving/archive_duty.h"
+#include "node/parts/status.h"
+#include "repo/archive/presence.h"
+
+namespace tideline {
+
+// What the primary does for the second repository: it begins it, has a standby fill it, leaves its pulse and
+// the shard's settings there, and expires its backups. Thread-safe.
+class SecondLead {
+ public:
+  using Retention = std::function<Result<std::optional<repo::Keep>>(const std::stop_token&)>;
+
+  SecondLead(Storage& storage, Links& links, LogSender& sender, const ArchiveDuty& first,
+             Retention retention);
+
+  [[nodiscard]] const ArchiveDuty& duty() const { return duty_; }
+  // As Archiver::drain(), but it waits only briefly, and not at all for a repository that is in trouble.
+  void drain(Instant deadline, const std::stop_token& stop);
+  [[nodiscard]] SecondRepoStatus status() const;
+
+ private:
+  void run(const std::stop_token& stop);
+  Result<> pass_on_settings(const std::stop_token& stop);
+  Result<> expire(const std::stop_token& stop);
+
+  Links& links_;
+  const History history_;
+  const Retention retention_;
+  std::uint64_t settings_version_ = 0;     // These two are the task's.
+  std::vector<std::string> expired_with_;  // The backups that the last expiry left.
+
+  mutable Mutex mutex_;
+  std::string founding_failure_ GUARDED_BY(mutex_);
+  std::string upkeep_failure_ GUARDED_BY(mutex_);
+
+  ArchiveDuty duty_;
+  repo::Presence presence_;
+  Task task_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,109 @@
+#include "repo/backup/kept_marks.h"
+
+#include <algorithm>
+
+#include "repo/backup/manifest.h"
+#include "repo/store/names.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr const char* kKeptFolder = "kept";
+constexpr std::size_t kNumbersLength = 2 * 16 + 1;
+
+// All that the list shows.
+Outcome manifest_for(const BackupInfo& backup) {
+  return {.ended_at = backup.ended_at.value_or(WallTime()),
+          .plan = {.started_at = backup.started_at,
+                   .parent = backup.parent,
+                   .start = {backup.start.value_or(Lsn()), {backup.start_timeline, 0}}},
+          .end = {backup.end, backup.timeline},
+          .pieces_nonce = Outcome::new_nonce(backup.exact),
+          .stored_bytes = backup.bytes,
+          .bytes_read = backup.bytes_read};
+}
+
+struct MarkName {
+  Lsn start;
+  std::uint64_t kind;
+  std::string id;
+
+  [[nodiscard]] bool is(KeptMark mark) const { return kind == std::to_underlying(mark); }
+};
+
+std::optional<MarkName> parse(std::string_view name) {
+  const auto numbers = numbers_in<2>(name.substr(0, kNumbersLength));
+  if (!numbers || name.size() <= kNumbersLength) return std::nullopt;
+  return MarkName{Lsn(numbers->front()), numbers->back(), std::string(name.substr(kNumbersLength + 1))};
+}
+
+}  // namespace
+
+std::string key_of(KeptMark mark, const BackupInfo& backup) {
+  return fmt::format("{}/{}-{}", kKeptFolder,
+                     numbered_name<2>({backup.start.value_or(Lsn()).offset(), std::to_underlying(mark)}),
+                     backup.id);
+}
+
+Result<> store_mark(Repository& repository, KeptMark mark, const BackupInfo& backup,
+                    const std::stop_token& stop) {
+  const Result<> stored = repository.put(key_of(mark, backup), manifest_for(backup).encode(), stop);
+  return !stored && stored.error().code == ErrorCode::kExists ? Result<>() : stored;
+}
+
+Result<std::vector<std::string>> mark_names(Repository& repository, const std::stop_token& stop) {
+  std::vector<std::string> names;
+  for (auto& object : TRY(repository.list(kKeptFolder, stop)).objects)
+    names.push_back(std::move(object.name));
+  return names;
+}
+
+std::vector<std::string> spent_marks(const std::vector<std::string>& names,
+                                     const std::vector<BackupInfo>& backups) {
+  std::vector<std::string> keys;
+  for (const std::string& name : names) {
+    const std::optional<MarkName> mark = parse(name);
+    if (mark && mark->is(KeptMark::kOutlivesLog) &&
+        std::ranges::count(backups, mark->id, &BackupInfo::id) == 0)
+      keys.push_back(fmt::format("{}/{}", kKeptFolder, name));
+  }
+  return keys;
+}
+
+Result<> apply_marks(Repository& repository, std::vector<BackupInfo>& backups, const std::stop_token& stop) {
+  for (const std::string& name : TRY(mark_names(repository, stop))) {
+    const std::optional<MarkName> mark = parse(name);
+    if (!mark) continue;
+    const auto backup = std::ranges::find(backups, mark->id, &BackupInfo::id);
+    // An id can come again.
+    if (backup == backups.end() || backup->start.value_or(mark->start) != mark->start) continue;
+    if (backup->damaged && !backup->refusal) {
+      // Its log and its parents must stay, for when it is fetched back or put right.
+      const Result<Bytes> stored = repository.get(fmt::format("{}/{}", kKeptFolder, name), stop);
+      const Result<Outcome> manifest = stored ? Outcome::decode(*stored) : fail(stored.error());
+      if (!manifest && !is_about_contents(manifest.error())) return fail(manifest.error());
+      if (manifest) {
+        BackupInfo told = info_of(backup->id, *manifest);
+        told.kept_by_hand = backup->kept_by_hand;
+        told.outlives_log = backup->outlives_log;
+        if (!says_cold(backup->failure)) {
+          told.state = BackupState::kFailed;
+          told.damaged = true;
+          told.failure = backup->failure;
+        }
+        *backup = std::move(told);
+      }
+    }
+    backup->kept_by_hand |= mark->is(KeptMark::kByHand);
+    backup->outlives_log |= mark->is(KeptMark::kOutlivesLog);
+  }
+  for (BackupInfo& backup : backups) backup.may_be_cold = backup.outlives_log;
+  for (const BackupInfo& backup : backups) {
+    if (backup.outlives_log || backup.state != BackupState::kComplete) continue;
+    for (const BackupInfo* link : listed_chain(backup, backups))
+      backups[link - backups.data()].may_be_cold = false;
+  }
+  return {};
+}
+
+}  // namespace tideline::repo

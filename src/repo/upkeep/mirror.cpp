@@ -1,0 +1,245 @@
+#include "repo/upkeep/mirror.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/logging.h"
+#include "repo/archive/claim.h"
+#include "repo/archive/refill.h"
+#include "repo/backup/kept_marks.h"
+#include "repo/restore/pin.h"
+#include "repo/restore/reader_lease.h"
+#include "repo/upkeep/long_keep.h"
+#include "repo/upkeep/object_copy.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr Duration kLongestRest = 10min;
+
+// One look at both repositories, and the copies that follow from it.
+class Round {
+ public:
+  Round(Repository& source, std::shared_ptr<Repository> target, const History& history,
+        const Mirror::Options& options, const std::stop_token& stop)
+      : source_(source),
+        target_(std::move(target)),
+        history_(history),
+        options_(options),
+        stop_(stop),
+        copy_(source, *target_, options.leftover, stop) {}
+
+  // Whether nothing is left to wait for.
+  Result<bool> run() {
+    TRY(look());
+    if (end_ == Lsn()) return false;
+    const std::optional<Pin> pin = TRY(pin_for_other(source_, target_->url(), stop_));
+    const Lsn from = std::max(floor_, pin ? std::min(pin->from, newest_shared_start()) : Lsn());
+    if (!pin) TRY(move_pin_for_other(source_, from, target_->url(), stop_));
+
+    std::vector<const BackupInfo*> lacking;
+    const std::set<std::string> old = old_ones_to_keep();
+    for (const BackupInfo& backup : backups_) {
+      if (backup.restorable_on(history_) && twin_of(backup) == nullptr &&
+          (is_due(backup, from) || old.contains(backup.id)))
+        lacking.push_back(&backup);
+    }
+    // Years of old ones must not hold up those that restore the present.
+    std::ranges::stable_partition(lacking, [&](const BackupInfo* backup) { return is_due(*backup, from); });
+    tell(lacking);
+    for (const Gap& gap : TRY(lost_between(*target_log_, from, end_))) TRY(note(copy_log(gap.from, gap.to)));
+
+    Lsn needed = Lsn::max();
+    for (const BackupInfo* backup : std::vector(lacking)) {
+      const bool has_log = backup->end <= end_;
+      const Result<> copied = has_log ? copy_chain(*backup) : Result<>();
+      if (!copied) TRY(note(fail(copied.error().context(fmt::format("copying backup {}", backup->id)))));
+      if (has_log && copied) std::erase(lacking, backup);
+      if (!has_log || (!copied && copied.error().code == ErrorCode::kConflict))
+        needed = std::min(needed, *backup->start);
+      tell(lacking);
+    }
+    if (options_.months) TRY(copy_marks());
+
+    // Expiry cuts only at a backup's start, so the pin need not move more often.
+    Lsn reached;
+    for (const BackupInfo& backup : backups_) {
+      if (!backup.start || backup.damaged) continue;
+      if (!backup.ended_at) needed = std::min(needed, *backup.start);
+      if (backup.restorable_on(history_) && backup.end <= end_) reached = std::max(reached, *backup.start);
+    }
+    if (const Lsn place = std::min(needed, reached); place != (pin ? pin->from : from))
+      TRY(move_pin_for_other(source_, place, target_->url(), stop_));
+    return needed == Lsn::max();
+  }
+
+  [[nodiscard]] const Result<>& trouble() const { return trouble_; }
+
+ private:
+  Result<> look() {
+    TRY(source_.connect_to_write(stop_));
+    TRY(target_->connect_to_write(stop_));
+    // A copy of the shard must move no pin.
+    TRY(require_admitted(source_, history_, stop_));
+    TRY(require_admitted(*target_, history_, stop_));
+    backups_ = TRY(list_backups(source_, stop_));
+    held_ = TRY(list_backups(*target_, stop_));
+    source_log_ = TRY(ArchiveIndex::open(source_, history_, stop_));
+    target_log_ = TRY(ArchiveIndex::open(*target_, history_, stop_));
+    floor_ = end_ = TRY(target_log_->end());
+    for (const ArchiveIndex::Stream& stream : target_log_->streams())
+      floor_ = std::min(floor_, stream.name.first);
+    floor_ = std::max(floor_, TRY(target_log_->expired_before()));
+    return {};
+  }
+
+  // What is wrong with one backup or chunk does not end the round.
+  Result<> note(const Result<>& outcome) {
+    if (outcome || (!is_about_contents(outcome.error()) && outcome.error().code != ErrorCode::kConflict &&
+                    outcome.error().code != ErrorCode::kExists))
+      return outcome;
+    if (trouble_) trouble_ = outcome;
+    return {};
+  }
+
+  void tell(const std::vector<const BackupInfo*>& lacking) const {
+    WallTime oldest = wall_now();
+    for (const BackupInfo* backup : lacking) oldest = std::min(oldest, backup->ended_at.value_or(oldest));
+    options_.on_lacking(lacking.size(), oldest);
+  }
+
+  [[nodiscard]] const BackupInfo* twin_of(const BackupInfo& backup) const {
+    const auto twin = std::ranges::find_if(held_, [&](const BackupInfo& other) {
+      return other.id == backup.id && other.state == BackupState::kComplete && other.start == backup.start &&
+             other.started_at == backup.started_at;
+    });
+    return twin == held_.end() ? nullptr : &*twin;
+  }
+
+  // After a rollback, the pin's position may be of another history.
+  [[nodiscard]] Lsn newest_shared_start() const {
+    Lsn start;
+    for (const BackupInfo& backup : backups_) {
+      if (backup.restorable_on(history_) && twin_of(backup) != nullptr)
+        start = std::max(start, *backup.start);
+    }
+    return start;
+  }
+
+  // What the target's expiry has taken must not come back. Backups of an idle shard share one start.
+  [[nodiscard]] bool is_due(const BackupInfo& backup, Lsn from) const {
+    return backup.start >= from && !backup.outlives_log &&
+           std::ranges::none_of(held_, [&](const BackupInfo& other) {
+             return other.restorable_on(history_) && other.start == backup.start &&
+                    other.started_at > backup.ended_at;
+           });
+  }
+
+  [[nodiscard]] std::set<std::string> old_ones_to_keep() const {
+    std::set<std::string> ids;
+    if (!options_.months) return ids;
+    std::vector<BackupInfo> both = held_;
+    for (const BackupInfo& backup : backups_) {
+      if (backup.kept_by_hand) ids.insert(backup.id);
+      if (backup.restorable_on(history_)) both.push_back(backup);
+    }
+    const Months covered = last_months(held_, held_.size());
+    for (const auto& [month, candidates] : last_months(both, *options_.months)) {
+      if (!covered.contains(month)) ids.insert(candidates.front()->id);
+    }
+    return ids;
+  }
+
+  Result<> copy_log(Lsn from, Lsn to) {
+    // The chunks' streams may begin earlier than the target's own, and nothing is lost for that.
+    TRY(target_log_->record_expiry(floor_));
+    TRY(copy_.copy_log(*source_log_, from, to));
+    target_log_ = TRY(ArchiveIndex::open(*target_, history_, stop_));
+    return {};
+  }
+
+  Result<> copy_chain(const BackupInfo& backup) {
+    const std::vector<const BackupInfo*> chain = listed_chain(backup, backups_);
+    if (!chain.back()->parent.empty())
+      return fail(ErrorCode::kCorrupt, "it does not lead back to a full one");
+    if (const BackupInfo* link = unreadable_link(backup, backups_))
+      return fail(ErrorCode::kCorrupt, "{}", link->failure);
+    // The target's expiry then leaves the parents, the log and the arriving pieces alone.
+    const auto lease = TRY(ReaderLease::take(target_, chain.back()->start.value_or(Lsn()), stop_));
+    held_ = TRY(list_backups(*target_, stop_));
+    floor_ = std::max(floor_, TRY(target_log_->expired_before()));
+    for (const BackupInfo* link : std::views::reverse(chain)) {
+      if (twin_of(*link) == nullptr) TRY(copy_one(*link));
+    }
+    return {};
+  }
+
+  Result<> copy_one(const BackupInfo& backup) {
+    const auto namesake = std::ranges::find(held_, backup.id, &BackupInfo::id);
+    if (namesake != held_.end() && (namesake->state == BackupState::kComplete || namesake->damaged)) {
+      return fail(ErrorCode::kExists, "{} holds {} backup of that name", target_->url(),
+                  namesake->damaged ? "a damaged" : "another");
+    }
+    // With the last byte before it, so that even a backup without log of its own has a chunk at its end mark.
+    const Lsn start = replay_start_of(backup, backups_);
+    const Lsn before(std::max<std::uint64_t>(start.offset(), 1) - 1);
+    target_log_ = TRY(ArchiveIndex::open(*target_, history_, stop_));
+    for (const Gap& gap : TRY(target_log_->gaps(before, backup.end))) TRY(copy_log(gap.from, gap.to));
+    TRY(target_log_->require(start, backup.end));
+    if (start < floor_) TRY(store_mark(*target_, KeptMark::kOutlivesLog, backup, stop_));
+    TRY(copy_.copy_backup(backup.id));
+    held_.emplace_back(backup).kept_by_hand = false;
+    report_info("backup.copied", "backup {} is in {} too", backup.id, target_->url());
+    return {};
+  }
+
+  Result<> copy_marks() const {
+    for (const BackupInfo& backup : backups_) {
+      const BackupInfo* twin = twin_of(backup);
+      if (backup.kept_by_hand && twin != nullptr && !twin->kept_by_hand)
+        TRY(store_mark(*target_, KeptMark::kByHand, *twin, stop_));
+    }
+    return {};
+  }
+
+  Repository& source_;
+  const std::shared_ptr<Repository> target_;
+  const History& history_;
+  const Mirror::Options& options_;
+  const std::stop_token stop_;
+  const ObjectCopy copy_;
+  std::vector<BackupInfo> backups_;  // The source's.
+  std::vector<BackupInfo> held_;     // The target's.
+  std::optional<ArchiveIndex> source_log_;
+  std::optional<ArchiveIndex> target_log_;
+  Lsn floor_;  // Where the target's log begins.
+  Lsn end_;
+  Result<> trouble_;
+};
+
+}  // namespace
+
+Result<> Mirror::catch_up(const Options& options, const std::stop_token& stop) {
+  std::vector<std::string> names = TRY(list_backup_ids(*source_, stop));
+  std::ranges::move(TRY(mark_names(*source_, stop)), std::back_inserter(names));
+  if (names == settled_ && now() < settled_until_) return last_;
+  settled_.reset();
+  Round round(*source_, target_, history_, options, stop);
+  if (TRY(round.run())) settled_ = std::move(names);
+  settled_until_ = now() + kLongestRest;
+  return last_ = round.trouble();
+}
+
+Result<> found_second(Repository& first, Repository& second, const std::stop_token& stop) {
+  const Result<> found = second.connect(stop);
+  if (found || found.error().code != ErrorCode::kNotFound) return found;
+  if (TRY(pin_for_other(first, second.url(), stop))) {
+    return fail(ErrorCode::kNotFound, "{}, or begin a new one with `tideline backup init --second`",
+                found.error().message);
+  }
+  TRY(first.connect_to_write(stop));
+  TRY(second.create(stop));
+  return move_pin_for_other(first, Lsn(), second.url(), stop);
+}
+
+}  // namespace tideline::repo

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "repo/archive/leftover.h"
+#include "repo/backup/backup_list.h"
+
+namespace tideline::repo {
+
+// Gives one repository of a shard the backups that only the other has, and moves the pin that makes the
+// other's expiry wait for that. Each has an archiver of its own, so log is copied only into holes. For one
+// thread.
+class Mirror {
+ public:
+  struct Options {
+    // Given, backups that are older than the target's log are copied too: those that are kept by hand, and
+    // one for each of so many months.
+    std::optional<std::size_t> months;
+    std::shared_ptr<Leftover> leftover;
+    // Hears how many backups the target lacks, and when the oldest of them ended.
+    std::function<void(std::size_t, WallTime)> on_lacking = [](std::size_t, WallTime) {};
+  };
+
+  Mirror(std::shared_ptr<Repository> source, std::shared_ptr<Repository> target, History history)
+      : source_(std::move(source)), target_(std::move(target)), history_(std::move(history)) {}
+
+  // Does what can be done now, and costs two listings if nothing has changed. A backup waits for its log. One
+  // that cannot be copied is the error, but holds up no other.
+  [[nodiscard]] Result<> catch_up(const Options& options, const std::stop_token& stop);
+
+ private:
+  const std::shared_ptr<Repository> source_;
+  const std::shared_ptr<Repository> target_;
+  const History history_;
+  std::optional<std::vector<std::string>> settled_;  // The source's names, when nothing was left to do.
+  Instant settled_until_;
+  Result<> last_;
+};
+
+// Begins the second repository, unless the first shows that it was begun before: an unmounted disk must not
+// become a new one.
+[[nodiscard]] Result<> found_second(Repository& first, Repository& second, const std::stop_token& stop);
+
+}  // namespace tideline::repo

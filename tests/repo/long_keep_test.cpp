@@ -1,0 +1,103 @@
+// Backups that outlive the log.
+#include "repo/upkeep/long_keep.h"
+
+#include <gmock/gmock.h>
+
+#include "repo/fixture.h"
+#include "repo/upkeep/expire.h"
+#include "repo/upkeep/inspection.h"
+
+namespace tideline::repo {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class LongKeep : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const std::string id : {"a", "b", "c", "d", "e"}) {
+      must(shard.first.cache->checkpoint({}, {}));
+      take(shard, id, id == "b");
+    }
+  }
+  std::vector<std::string> expire_to(const Keep& keep) {
+    must(expire(*shard.repository, keep, false, {}));
+    return ids_of(must(list_backups(*shard.repository, {})));
+  }
+  [[nodiscard]] Inspection inspect() const {
+    return must(Inspector().look(*shard.repository, Lsn(), 1000, {}));
+  }
+  [[nodiscard]] std::vector<std::string> problems() const {
+    Progress progress;
+    const VerifyRequest request{.restore = {.cache_bytes = 2 * kMiB}, .work_dir = shard.dir.path() / "work"};
+    return must(verify(shard.repository, request, progress, {})).problems;
+  }
+
+  Shard shard;
+};
+
+TEST_F(LongKeep, AKeptIncrementalRestoresToItsEndMarkUntilItIsReleased) {
+  const Lsn in_expired_log = shard.listed("c").end;
+  must(keep_backup(*shard.repository, "b", {}));
+  EXPECT_THAT(expire_to(1), ElementsAre("a", "b", "e"));
+  EXPECT_THAT(expire_to(1), ElementsAre("a", "b", "e"));
+  for (const std::string id : {"a", "b"}) {
+    EXPECT_TRUE(shard.listed(id).outlives_log);
+    EXPECT_TRUE(shard.restores({.backup = id}, shard.listed(id).end));
+  }
+  EXPECT_THAT(shard.plan({.lsn = in_expired_log}).error().message,
+              HasSubstr("give --backup b and no target"));
+  EXPECT_THAT(inspect().losses.describe(), IsEmpty());
+  EXPECT_THAT(inspect().restorable(),
+              ElementsAre(Inspection::Range{shard.listed("e").end, shard.archive_all()}));
+  EXPECT_THAT(problems(), IsEmpty());
+
+  must(release_backup(*shard.repository, "b", {}));
+  EXPECT_THAT(expire_to(1), ElementsAre("e"));
+  EXPECT_THAT(keys_in(shard.root(), "kept/"), IsEmpty());
+  EXPECT_GT(ChunkName::parse(Path(chunks_in(shard.root()).front()).filename().string())->start,
+            in_expired_log);
+}
+
+TEST_F(LongKeep, TheLossOfItsOwnLogIsNoticed) {
+  {
+    const std::jthread load = shard.start_load();
+    for (int tries = 0; true; ++tries) {
+      const BackupInfo backup = shard.back_up({.id = fmt::format("busy-{}", tries)});
+      if (backup.end == backup.start) continue;
+      must(keep_backup(*shard.repository, backup.id, {}));
+      break;
+    }
+  }
+  take(shard, "last");
+  const BackupInfo kept = shard.listed(expire_to(1).front());
+  EXPECT_TRUE(shard.restores({.backup = kept.id}, kept.end));
+  ArchiveIndex archive = must(ArchiveIndex::open_timeline(*shard.repository, 0, {}));
+  must(shard.repository->remove(must(archive.covering(*kept.start))->key, {}));
+  EXPECT_TRUE(inspect().why_broken(kept));
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("gap")));
+}
+
+TEST_F(LongKeep, LogKeepCutsTheLogAndLeavesTheBackups) {
+  Keep keep(3);
+  keep.log = {.span = 24h};
+  EXPECT_THAT(expire_to(keep), ElementsAre("a", "b", "c", "d", "e"));
+  keep.log = {.span = 1us, .backups = 2};
+  EXPECT_THAT(expire_to(keep), ElementsAre("c", "d", "e"));
+  EXPECT_TRUE(shard.restores({.backup = "c"}, shard.listed("c").end));
+  EXPECT_TRUE(shard.restores({.backup = "d"}, shard.archive_all()));
+}
+
+TEST_F(LongKeep, ExpirySeesABackupThatIsKeptAfterItHasChosen) {
+  const ArmedFault late("expire.before_marks", [&]() -> Result<> {
+    must(keep_backup(*shard.repository, "b", {}));
+    return {};
+  });
+  EXPECT_EQ(expire(*shard.repository, 1, false, {}).error().code, ErrorCode::kConflict);
+  EXPECT_THAT(expire_to(1), ElementsAre("a", "b", "e"));
+}
+
+}  // namespace
+}  // namespace tideline::repo

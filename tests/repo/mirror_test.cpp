@@ -1,0 +1,146 @@
+// A second repository, with an archiver of its own and copies of the backups.
+#include "repo/upkeep/mirror.h"
+
+#include <gmock/gmock.h>
+
+#include "repo/fixture.h"
+#include "repo/minio.h"
+#include "repo/upkeep/expire.h"
+#include "repo/upkeep/long_keep.h"
+
+namespace tideline::repo {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class TwoRepositories : public testing::Test {
+ protected:
+  void add_second(RepositoryOptions options = {}) {
+    if (options.url.empty()) options.url = far;
+    options.shard_id = shard.options.shard_id;
+    options.key = "the second one's own key";
+    options.compression_level = 0;
+    second = must(Repository::open(options));
+    must(found_second(*first, *second, {}));
+    start_archiver();
+  }
+  void start_archiver() {
+    archiver = Archiver::start(second, *shard.primary->log, kSmallChunks, Archiver::IfAbsent::kWait, nullptr,
+                               nullptr, {first, true});
+  }
+  Result<> catch_up() {
+    CHECK(!archiver || archiver->drain(kNever));
+    return Mirror(first, second, shard.primary->log->history()).catch_up({.months = 0}, {});
+  }
+  [[nodiscard]] std::vector<std::string> in_second() const {
+    std::vector<BackupInfo> backups = must(list_backups(*second, {}));
+    std::erase_if(backups, [](const BackupInfo& backup) { return backup.state != BackupState::kComplete; });
+    return ids_of(backups);
+  }
+  testing::AssertionResult second_restores(const std::string& backup) {
+    const Lsn end = shard.archive_all();
+    shard.repository = second;
+    testing::AssertionResult restored = shard.restores({.backup = backup}, end);
+    shard.repository = first;
+    return restored;
+  }
+
+  Shard shard;
+  const Path far = shard.dir.path() / "far";
+  const std::shared_ptr<Repository> first = shard.repository;
+  std::shared_ptr<Repository> second;
+  Running<Archiver> archiver;
+};
+
+TEST_F(TwoRepositories, ExpiryWaitsForTheOtherAndWhatExpiresThereStaysGone) {
+  add_second();
+  take(shard, "a");
+  must(catch_up());
+  archiver.reset();
+  take(shard, "b", true);
+  take(shard, "c");
+  must(catch_up());
+  EXPECT_THAT(in_second(), ElementsAre("a"));  // The others wait for their log.
+  EXPECT_THAT(must(expire(*first, 1, false, {})).removed, IsEmpty());
+
+  start_archiver();
+  must(catch_up());
+  EXPECT_THAT(ids_of(must(expire(*first, 1, true, {})).removed), ElementsAre("a", "b"));
+  EXPECT_TRUE(second_restores("b"));
+  must(expire(*second, 1, false, {}));
+  must(catch_up());
+  EXPECT_THAT(in_second(), ElementsAre("c"));
+
+  must(keep_backup(*first, "b", {}));
+  must(catch_up());
+  must(expire(*second, 1, false, {}));
+  shard.repository = second;
+  EXPECT_TRUE(shard.restores({.backup = "b"}, shard.listed("b").end));
+}
+
+TEST_F(TwoRepositories, ACopyThatIsCutShortIsNoBackupAndIsCarriedOn) {
+  add_second();
+  take(shard, "a");
+  {
+    std::atomic<int> left = 3;
+    const ArmedFault cut("copy.object", [&]() -> Result<> {
+      return left-- > 0 ? Result<>() : fail(ErrorCode::kUnavailable, "injected");
+    });
+    EXPECT_FALSE(catch_up());
+  }
+  {
+    const ArmedFault cut = failing("copy.before_manifest");
+    EXPECT_FALSE(catch_up());
+  }
+  EXPECT_THAT(in_second(), IsEmpty());
+  const ArmedFault no_more_pieces = failing("copy.object");
+  must(catch_up());
+  EXPECT_TRUE(second_restores("a"));
+}
+
+TEST_F(TwoRepositories, ADamagedBackupIsNotCopiedAndHoldsUpNoOther) {
+  add_second();
+  take(shard, "a");
+  take(shard, "b");
+  turn_a_bit(shard.root() / keys_in(shard.root(), "backups/a/pages/").front());
+  EXPECT_THAT(catch_up().error().message, HasSubstr("damaged"));
+  EXPECT_THAT(in_second(), ElementsAre("b"));
+}
+
+TEST_F(TwoRepositories, AHoleIsFilledBeforeThePinPassesIt) {
+  add_second();
+  take(shard, "a");
+  must(catch_up());
+  const Lsn lost = shard.commit_many(5);
+  take(shard, "b");
+  CHECK(archiver->drain(kNever));
+  must(second->remove(must(must(ArchiveIndex::open_timeline(*second, 0, {})).covering(lost))->key, {}));
+  must(catch_up());
+  EXPECT_TRUE(second_restores("a"));
+}
+
+TEST_F(TwoRepositories, AnEmptyPlaceIsNotBegunTwice) {
+  add_second();
+  archiver.reset();
+  must(remove_tree(far));
+  EXPECT_THAT(found_second(*first, *second, {}).error().message, HasSubstr("backup init --second"));
+  EXPECT_FALSE(path_exists(far));
+}
+
+TEST_F(TwoRepositories, TheSecondMayBeUnderObjectLock) {
+  if (Minio::shared() == nullptr) GTEST_SKIP() << "minio is not installed";
+  add_second(versioned_place("second-" + random_hex(4), true));
+  take(shard, "a");
+  take(shard, "b");
+  must(catch_up());
+  EXPECT_TRUE(must(expire(*second, 1, false, {})).versions_retained);
+  take(shard, "c", true);
+  must(catch_up());
+  EXPECT_THAT(in_second(), ElementsAre("b", "c"));
+  EXPECT_TRUE(second_restores("c"));
+}
+
+}  // namespace
+}  // namespace tideline::repo
