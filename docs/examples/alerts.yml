@@ -44,6 +44,15 @@ groups:
         annotations:
           summary: "The archive of {{ $labels.shard }} is {{ $value | humanizeDuration }} behind."
 
+      - alert: TidelineSecondRepositoryLate
+        expr: >-
+          tideline_second_repo_delay_seconds > 60 or tideline_second_repo_backup_delay_seconds > 12 * 3600
+          or tideline_second_repo_failing == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The second repository of {{ $labels.shard }} is behind or failing."
+
       - alert: TidelineBackupTooOld
         expr: time() - tideline_last_backup_timestamp_seconds > 26 * 3600 or tideline_concern{kind="backup_overdue"} == 1
         for: 10m

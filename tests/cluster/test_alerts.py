@@ -178,6 +178,15 @@ def test_the_repository_is_lost(watched):
     monitor.expect(["ArchiveLate"], later, growth_of("tideline_archive_delay", earlier, later))
 
 
+def test_the_second_repository_is_lost(watched, folder):
+    shard, monitor = watched(f"second_repo={folder / 'far'}")
+    eventually("it has the backup", lambda: list(folder.glob("far/backups/*/outcome")))
+    (folder / "far").rename(folder / "far-away")
+    shard.sql(Payments.TABLE)
+    monitor.shows("tideline_second_repo_delay", lambda seconds: seconds > 0)
+    monitor.expect(["SecondRepositoryLate"], monitor.shows("tideline_second_repo_failing"))
+
+
 def test_the_repository_loses_an_object(watched):
     shard, monitor = watched()
     next(shard.dir.glob("repo/backups/*/pages/*")).unlink()

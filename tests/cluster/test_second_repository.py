@@ -36,9 +36,21 @@ def pay(shard, *ids):
         shard.sql("INSERT INTO payments VALUES (%s, 1)", (each,))
 
 
-def restored(new_shard, name, *words):
+def write_until_present_log_is_deleted(shard):
+    shard.sql("CREATE TABLE receipts (body bytea)")
+    present = shard.saved()
+
+    def deleted():
+        shard.sql("INSERT INTO receipts SELECT gen_random_bytes(1000) FROM generate_series(1, 300)")
+        log = shard.node("n1").get("log")
+        return log and position(log["start_lsn"]) > present
+
+    eventually("the node has deleted that log", deleted)
+
+
+def restored(new_shard, name, *words, standbys=0):
     copy = new_shard(name)
-    copy.up("--from-repo", *words, standbys=0)
+    copy.up("--from-repo", *words, standbys=standbys)
     return copy
 
 
@@ -66,7 +78,7 @@ def test_the_second_alone_rebuilds_the_shard(new_shard, folder, way):
     assert "wrong key" in wrong.stderr
     said = tideline("restore", "--repo", folder / "far", "--key-file", key, "--into", folder / "data").stderr
     assert "max_connections=77" in said
-    copy = restored(new_shard, "copy", folder / "far", "--key-file", key, *way)
+    copy = restored(new_shard, "copy", folder / "far", "--set", f"repo_key_file={key}", *way, standbys=1)
     assert copy.sql(COUNT) == [(4,)]
     eventually("the new shard follows the schedule", lambda: complete(copy))
 
@@ -77,20 +89,13 @@ def test_nodes_delete_log_that_one_holds_and_the_other_gets_it_later(new_shard, 
     shard.up(standbys=0, settings=[f"second_repo={folder / 'far'}", *SMALL_LOG])
     place, other = (shard.dir / "repo", ["--second"]) if away == "first" else (folder / "far", [])
     shard.sql(Payments.TABLE)
-    shard.sql("CREATE TABLE receipts (body bytea)")
     old = shard.json("backup", "create")["id"]
     await_second(shard)
     eventually("each has a pin", lambda: shard.json("backup", "list", "--second")[0].get("pins"))
 
     place.rename(folder / "unmounted")
     pay(shard, 1)
-    lacked = shard.saved()
-
-    def deleted():
-        shard.sql("INSERT INTO receipts SELECT gen_random_bytes(1000) FROM generate_series(1, 300)")
-        return position(shard.node("n1")["log"]["start_lsn"]) > lacked
-
-    eventually("the node has deleted that log", deleted)
+    write_until_present_log_is_deleted(shard)
     if away == "second":
         shard.run("backup", "create")
         eventually("status says so", lambda: "second repository" in str(shard.status()["problems"]))
@@ -109,12 +114,12 @@ def test_nodes_delete_log_that_one_holds_and_the_other_gets_it_later(new_shard, 
 def test_a_new_key_and_place_leave_no_moment_out(new_shard, folder):
     shard, keys = new_shard(), {name: secret(folder, name + "-key") for name in ("old", "new")}
     shard.up("--repo", folder / "old", standbys=0, settings=[f"repo_key_file={keys['old']}", *SMALL_LOG])
-    config = shard.dir / "n1/node.toml"
+    config = shard.dir / "n1.toml"
     original, moments = config.read_text(), []
 
     def pay_and_note():
         pay(shard, len(moments))
-        moments.append(shard.status()["saved_lsn"])
+        moments.append(eventually("it answers", lambda: shard.status()["saved_lsn"]))
 
     def restart_with(**places):
         shard.run("cluster", "stop", "n1")
@@ -129,12 +134,16 @@ def test_a_new_key_and_place_leave_no_moment_out(new_shard, folder):
     shard.sql(Payments.TABLE)
     kept = shard.json("backup", "create")["id"]
     shard.run("backup", "keep", kept)
-    for table in "abc":
-        shard.sql(f"CREATE TABLE {table} (id int)")
-        shard.await_archive()
-    shard.run("backup", "create", "--checkpoint-spread", "1ms")
-    shard.run("backup", "create")
-    shard.run("backup", "expire", "--keep", 1)
+
+    def log_has_expired():
+        shard.sql("CREATE TABLE passing (id int); DROP TABLE passing")
+        shard.run("backup", "create")
+        return shard.json("backup", "expire", "--keep", 1)["kept"][0]["outlives_log"]
+
+    for _ in range(3):
+        eventually("the kept backup outlives the log", log_has_expired)
+    pay_and_note()
+    write_until_present_log_is_deleted(shard)
     pay_and_note()
     restart_with(repo="old", second_repo="new")
     node = Shard("--config", config)

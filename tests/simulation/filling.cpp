@@ -169,8 +169,10 @@ void Filling::finish() {
   holds_ = false;
   if (!eventually(kRecoveryTime, [&] { return std::ranges::none_of(shard_.members(), lacks_pages); }))
     broken("stuck", "a member does not become whole: {}", shard_.describe());
-  if (!eventually(kRecoveryTime,
-                  [&] { return must("listing pins", repo::list_pins(*origin(), {})).empty(); }))
+  if (!eventually(kRecoveryTime, [&] {
+        return std::ranges::all_of(must("listing pins", repo::list_pins(*origin(), {})),
+                                   &repo::Pin::is_for_other);
+      }))
     broken("stuck", "the pin is not released: {}", shard_.describe());
   for (Host& host : shard_.hosts) host.machine.mounts.at("origin").failing_until = simulated::kForever;
   for (const Host* host : shard_.members()) audit_stock(*host);

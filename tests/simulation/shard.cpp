@@ -137,14 +137,17 @@ std::shared_ptr<repo::Repository> Shard::repository() const {
 
 void Shard::await_second() {
   SecondRepoStatus second;
+  Lsn saved = Lsn::max();
   const auto caught_up = [&] {
     const std::optional<NodeStatus>& status = primary().status;
     if (!status || !status->second_repo) return false;
     second = *status->second_repo;
-    return second.archived >= status->saved && second.backups_lacking == 0U && second.error.empty();
+    saved = std::min(saved, status->saved);
+    return second.archived >= saved && second.backups_lacking == 0U && second.error.empty();
   };
   if (!eventually(3 * kRecoveryTime, caught_up))
-    broken("stuck", "the second repository stays at {}: {}", second.archived, second.error);
+    broken("stuck", "the second repository stays at {} of {}, and lacks {} backups: {}", second.archived,
+           saved, second.backups_lacking.value_or(0), second.error);
 }
 
 std::string Shard::describe() {

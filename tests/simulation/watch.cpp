@@ -8,6 +8,25 @@ namespace {
 
 constexpr std::uint64_t kMostUnsavedBytes = 512 * kKiB;  // A transfer of each writer.
 
+// Where the unbroken log from `from` ends, by the names on the second repository's disk.
+Lsn reach_in_second(const Shard& shard, Lsn from) {
+  std::set<std::pair<Lsn, Lsn>> chunks;
+  for (std::vector folders{shard.second_store->volume.find(Path(kSecondRepo) / repo::kLogFolder)};
+       !folders.empty();) {
+    const auto folder = folders.back();
+    folders.pop_back();
+    if (!folder) continue;
+    for (const auto& [name, entry] : folder->names) {
+      if (const auto chunk = repo::ChunkName::parse(name)) chunks.emplace(chunk->start, chunk->end);
+      folders.push_back(entry);
+    }
+  }
+  for (const auto& [start, end] : chunks) {
+    if (start <= from) from = std::max(from, end);
+  }
+  return from;
+}
+
 }  // namespace
 
 void Watch::note(const Host& host, const NodeStatus& status) {
@@ -69,7 +88,7 @@ void Watch::note_absences(Lsn saved) {
 
 void Watch::check_deletion(const Host& by, Lsn log_start) {
   count("deletions of log");
-  if (log_start > archived_)
+  if (log_start > archived_ && log_start > reach_in_second(shard_, archived_))
     broken("log deleted", "{} has none before {}, but only {} is archived", by.machine.name, log_start,
            archived_);
   if (shard_.settings.standby_log_limit != 0) return;

@@ -143,7 +143,8 @@ Result<> ArchiveDuty::appoint(const std::string& name, const std::stop_token& st
     deputy_ = std::move(deputy);
   }
   rota_.appoint(name, now());
-  report_info("archive.duty", "{} archives", name);
+  report_info("archive.duty", "{} archives{}", name,
+              which_ == WhichRepo::kSecond ? " to the second repository" : "");
   const MutexLock lock(mutex_);
   holder_ = name;
   return {};

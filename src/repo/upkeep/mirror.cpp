@@ -16,6 +16,7 @@ namespace tideline::repo {
 namespace {
 
 constexpr Duration kLongestRest = 10min;
+constexpr Duration kRestForEachName = 100ms;  // While a backup runs, since a round reads every manifest.
 
 // One look at both repositories, and the copies that follow from it.
 class Round {
@@ -225,8 +226,10 @@ Result<> Mirror::catch_up(const Options& options, const std::stop_token& stop) {
   if (names == settled_ && now() < settled_until_) return last_;
   settled_.reset();
   Round round(*source_, target_, history_, options, stop);
-  if (TRY(round.run())) settled_ = std::move(names);
-  settled_until_ = now() + kLongestRest;
+  const bool is_done = TRY(round.run());
+  settled_until_ =
+      now() + (is_done ? kLongestRest : std::min<Duration>(kRestForEachName * std::ssize(names), 1min));
+  settled_ = std::move(names);
   return last_ = round.trouble();
 }
 

@@ -30,7 +30,7 @@ class Mirror {
   const std::shared_ptr<Repository> source_;
   const std::shared_ptr<Repository> target_;
   const History history_;
-  std::optional<std::vector<std::string>> settled_;  // The source's names, when nothing was left to do.
+  std::optional<std::vector<std::string>> settled_;  // The source's names at the last round.
   Instant settled_until_;
   Result<> last_;
 };
