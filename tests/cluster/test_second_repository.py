@@ -74,7 +74,9 @@ def test_the_second_alone_rebuilds_the_shard(new_shard, folder, way):
     shard.down()
     shutil.rmtree(shard.dir / "repo")
 
-    wrong = tideline("backup", "list", "--repo", folder / "far", "--key-file", folder / "first-key", check=False)
+    wrong = tideline(
+        "backup", "list", "--repo", folder / "far", "--key-file", folder / "first-key", check=False
+    )
     assert "wrong key" in wrong.stderr
     said = tideline("restore", "--repo", folder / "far", "--key-file", key, "--into", folder / "data").stderr
     assert "max_connections=77" in said
@@ -123,7 +125,9 @@ def test_a_new_key_and_place_leave_no_moment_out(new_shard, folder):
 
     def restart_with(**places):
         shard.run("cluster", "stop", "n1")
-        lines = [f'{key} = "{folder / name}"\n{key}_key_file = "{keys[name]}"\n' for key, name in places.items()]
+        lines = [
+            f'{key} = "{folder / name}"\n{key}_key_file = "{keys[name]}"\n' for key, name in places.items()
+        ]
         config.write_text(original + "".join(lines))
         shard.run("cluster", "start", "n1")
         if places["repo"] == "new":
@@ -167,7 +171,10 @@ def test_the_key_of_the_second_need_not_delete(new_shard, folder):
     with s3_stand_in.StandIn() as bucket:
         bucket.may_delete = False
         shard = new_shard()
-        settings = ["second_repo=s3://far/ledger", f"second_s3_endpoint=http://127.0.0.1:{bucket.server_port}"]
+        settings = [
+            "second_repo=s3://far/ledger",
+            f"second_s3_endpoint=http://127.0.0.1:{bucket.server_port}",
+        ]
         settings += ["second_s3_access_key=writer", f"second_s3_secret_key_file={secret(folder, 'secret')}"]
         shard.up(standbys=0, settings=[*settings, "second_backup_keep=0", *SMALL_LOG])
         shard.sql(Payments.TABLE)
