@@ -2,6 +2,7 @@
 """The top rate of the memory rig's shard, and which threads spend the processor time of a payment.
 
 Prints one JSON object. Times are in microseconds for each payment; the standbys' are summed.
+`run_queues` is how long the threads of all nodes waited for a core.
 """
 
 import json
@@ -10,42 +11,47 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from contextlib import suppress
-from pathlib import Path
 
 import drill
 import rig
 import tools
 from scale_model import waits
 from screen import Result, Screen
-from shards import Shard, Tideline
+from shards import Tideline
 
 Times = dict[str, Counter[str]]
 
 
-def thread_ns(shard: Shard, primary: str) -> Times:
-    times: Times = {"primary": Counter(), "standbys": Counter()}
-    for node in shard.names():
-        for thread in Path(f"/proc/{shard.pid(node)}/task").iterdir():
-            with suppress(OSError):
-                name = (thread / "comm").read_text().rstrip("\n -0123456789")
-                spent = int((thread / "schedstat").read_text().split()[0])
-                times["primary" if node == primary else "standbys"][name] += spent
+def thread_ns(roles: dict[int, str]) -> Times:
+    """One child reads all the files. Here each would wait for the thread that parses the load's reports."""
+    times: Times = {"primary": Counter(), "standbys": Counter(), "run_queues": Counter()}
+    files = [f"/proc/{pid}/task/*/{file}" for file in ("comm", "schedstat") for pid in roles]
+    names = {}
+    for line in subprocess.getoutput(f"grep -s . {' '.join(files)}").splitlines():
+        path, _, text = line.partition(":")
+        _, _, pid, _, thread, file = path.split("/")
+        if file == "comm":
+            names[thread] = text.rstrip(" -0123456789")
+        elif thread in names:
+            ran, queued, _ = text.split()
+            times[roles[int(pid)]][names[thread]] += int(ran)
+            times["run_queues"][names[thread]] += int(queued)
     return times
 
 
 def measure(run: drill.Drill) -> Result:
     assert isinstance(run.shard, Tideline)
     primary, seconds = run.shard.primary(), run.args.seconds
+    roles = {run.shard.pid(node): "primary" if node == primary else "standbys" for node in run.shard.names()}
     load = run.start_load(seconds + 2)
     time.sleep(1)
-    before, machine, began = thread_ns(run.shard, primary), tools.machine_spent(), time.time()
+    before, machine, began = thread_ns(roles), tools.machine_spent(), time.time()
     waited = waits(run.shard, primary)
     environment = os.environ | {"PRIMARY": str(run.shard.pid(primary))}
     with subprocess.Popen(["sh", "-c", run.args.meanwhile], env=environment):
         time.sleep(seconds)
         after, machine, ended = (
-            thread_ns(run.shard, primary),
+            thread_ns(roles),
             tools.machine_spent().since(machine),
             time.time(),
         )
