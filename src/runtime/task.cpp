@@ -13,6 +13,7 @@
 #include "base/bytes.h"
 #include "base/logging.h"
 #include "runtime/address_space.h"
+#include "runtime/control_groups.h"
 #include "runtime/fault.h"
 #include "runtime/file.h"
 #include "runtime/futex.h"
@@ -221,9 +222,12 @@ Result<> parallel_for(const std::string& name, std::size_t threads, std::size_t 
 
 std::size_t cpu_count() {
   if (stand_in != nullptr) return stand_in->cpu_count();
+  // More threads would use a quota up early in each period, and then all stand still.
+  static const std::uint64_t by_quota = ControlGroups().processors();
   cpu_set_t allowed;
-  if (sched_getaffinity(0, sizeof allowed, &allowed) == 0) return CPU_COUNT(&allowed);
-  return std::max(1U, std::thread::hardware_concurrency());
+  const bool known = sched_getaffinity(0, sizeof allowed, &allowed) == 0;
+  return std::clamp<std::uint64_t>(known ? CPU_COUNT(&allowed) : std::thread::hardware_concurrency(), 1,
+                                   by_quota);
 }
 
 }  // namespace tideline
