@@ -160,6 +160,19 @@ TEST_F(SharedStatementTest, ASessionThatMovesToAnotherThreadKeepsItsDescriptions
   EXPECT_EQ(again(sql, "one"), "2");
 }
 
+TEST_F(SharedStatementTest, ItKeepsThemOnAThreadThatKnowsNoneOfItsStatements) {
+  EXPECT_EQ(run(sql, "SELECT * FROM parents WHERE id = 1", "all"), "1");
+  EXPECT_EQ(run(sql, "SELECT id FROM parents WHERE id = 2", "one"), "2");
+  given("ALTER TABLE parents ADD name text DEFAULT 'a'");
+  std::async(std::launch::async, [&] {
+    EXPECT_EQ(again(sql, "one"), "2");
+    EXPECT_EQ(again(sql, "all"), "0A000");
+    TestSession native(node);
+    EXPECT_EQ(run(native, "SELECT * FROM parents WHERE id = 1"), "1|a");
+  }).get();
+  EXPECT_EQ(again(sql, "one"), "2");
+}
+
 class ScarceSharedMemoryTest : public SharedStatementTest {
  protected:
   ScarceSharedMemoryTest() : SharedStatementTest({.query_memory_bytes = 16 * kMiB}) {}

@@ -9,6 +9,7 @@
 #include "sql/exec/statement_runner.h"
 #include "sql/exec/subquery.h"
 #include "sql/moment.h"
+#include "sql/own_count.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -137,6 +138,12 @@ txn::Snapshot Runtime::take_snapshot() {
     frame_->newer_rights_.reset();
   }
   return snapshot;
+}
+
+const CatalogPtr& Runtime::lend_catalog() {
+  CatalogView& view = frame_->view_;
+  if (view.lent != view.catalog) view.lent = with_own_count(view.catalog);
+  return view.lent;
 }
 
 const CatalogPtr& Runtime::latest_catalog() {

@@ -133,6 +133,8 @@ class Runtime final : public Environment {
   // After a SET in the middle of a client's statement.
   void heed_lock_timeout() { transaction.set_lock_timeout(settings.effects().lock_timeout); }
   [[nodiscard]] const CatalogPtr& shared_catalog() const { return frame_->view_.catalog; }
+  // The same by with_own_count(), and so not for is_same().
+  [[nodiscard]] const CatalogPtr& lend_catalog();
   const Catalog& catalog() override { return *frame_->view_.catalog; }
   Casing casing() override { return (shared_catalog() ? shared_catalog() : latest_catalog())->casing; }
   // As of now, at either isolation level. Valid until the next call.

@@ -33,6 +33,7 @@ class Override {
 struct CatalogView {
   CatalogPtr catalog;
   std::uint64_t edits = 0;  // Zero for a committed version.
+  CatalogPtr lent;          // See Runtime::lend_catalog().
 };
 
 class StatementFrame {

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "sql/catalog/lock_numbers.h"
+#include "sql/own_count.h"
 
 #include "sql/exec/statement_totals.h"
 
@@ -82,8 +83,9 @@ void Plan::let_go_of_catalog() {
   execution.catalog.reset();
 }
 
-bool Plan::regain_catalog() {
-  execution.catalog = idle_catalog.lock();
+bool Plan::regain_catalog(Runtime& session) {
+  const bool is_sessions = is_same(idle_catalog, session.shared_catalog());
+  execution.catalog = is_sessions ? session.lend_catalog() : idle_catalog.lock();
   return execution.catalog != nullptr;
 }
 
@@ -125,7 +127,7 @@ std::unique_ptr<Plan> Prepared::borrow_plan(Runtime& runtime) {
   std::unique_ptr<Plan> plan = std::move(*last);
   idle_.erase(std::prev(last.base()));
   lock.unlock();
-  if (!plan->regain_catalog()) return nullptr;
+  if (!plan->regain_catalog(runtime)) return nullptr;
   plan->execution.lend_to(runtime);
   return plan;
 }
@@ -200,6 +202,22 @@ bool Prepared::share(ByteView key, SharedMemory& memory) {
   memory_ = MemoryCharge(&memory.account);
   memory_.force(sizeof(Prepared) + key.size());
   return true;
+}
+
+std::shared_ptr<Prepared> Prepared::twin() const {
+  auto made = std::make_shared<Prepared>(with_own_count(script), node);
+  made->described = described;
+  made->stands_for_others = stands_for_others;
+  made->is_cursor = is_cursor;
+  made->parameters = parameters;
+  made->columns = columns;
+  made->needs_describe = needs_describe;
+  made->known_keys_ = known_keys();
+  made->described_catalog_ = described_catalog_;
+  made->described_rights_ = described_rights_;
+  made->described_locks_ = described_locks_;
+  CHECK(made->share(key_, *shared_));
+  return made;
 }
 
 }  // namespace tideline::sql

@@ -38,7 +38,7 @@ struct Plan {
   // An idle plan must not keep its catalog, of which every DDL statement makes another.
   void let_go_of_catalog();
   // False if that is gone, and with it all that the plan points to.
-  [[nodiscard]] bool regain_catalog();
+  [[nodiscard]] bool regain_catalog(Runtime& session);
 
   Execution execution;
   std::weak_ptr<const Catalog> idle_catalog;
@@ -112,6 +112,8 @@ class Prepared {
 
   // False, and it stays its session's, if it is provisional or its plan is too large.
   [[nodiscard]] bool share(ByteView key, SharedMemory& memory);
+  // Of a shared one: its equal, which is shared too, and makes plans of its own.
+  [[nodiscard]] std::shared_ptr<Prepared> twin() const;
   [[nodiscard]] ByteView key() const { return key_; }
   [[nodiscard]] std::uint64_t id();  // See statement_id().
 

@@ -110,21 +110,25 @@ std::shared_ptr<Prepared> SharedStatements::find(ByteView key) {
 
 void SharedStatements::bring_home(std::shared_ptr<Prepared>& prepared) {
   if (prepared->shelf == nullptr || prepared->shelf == &shelf()) return;
-  std::shared_ptr<Prepared> local = find(prepared->key());
-  if (local && have_same_description(*local, *prepared)) prepared = std::move(local);
+  if (std::shared_ptr<Prepared> local = find(prepared->key())) {
+    if (have_same_description(*local, *prepared)) prepared = std::move(local);
+  } else if (has_room_for_named()) {
+    prepared = prepared->twin();
+    put_on_shelf(prepared, true);
+  }
 }
 
 void SharedStatements::offer(ByteView key, const std::shared_ptr<Prepared>& prepared, Script& its_script,
                              bool named) {
-  // Those with names stay for as long as their sessions like, so they must leave room for others, and for
-  // more plans.
-  if (named && memory_.account.held() > memory_.limit / 2) return;
-  if (key.empty() || !share(key, *prepared, its_script)) return;
+  if (named && !has_room_for_named()) return;
+  if (!key.empty() && share(key, *prepared, its_script)) put_on_shelf(prepared, named);
+}
 
+void SharedStatements::put_on_shelf(const std::shared_ptr<Prepared>& prepared, bool named) {
   Shelf& own = shelf();
   prepared->shelf = &own;
   const std::scoped_lock lock(own.mutex);
-  own.by_hash[hash_of(key)] = prepared;
+  own.by_hash[hash_of(prepared->key())] = prepared;
   if (!named) own.unnamed.push_back(prepared);
   while (own.unnamed.size() > kMaxUnnamed || (own.unnamed.size() > 1 && is_crowded()))
     own.unnamed.pop_front();

@@ -26,7 +26,7 @@ class SharedStatements {
   // Null if unknown.
   [[nodiscard]] std::shared_ptr<const Shape> find_shape(ByteView key);
   [[nodiscard]] std::shared_ptr<Prepared> find(ByteView key);
-  // For a session that has moved to another thread: takes that thread's equal of the statement, if it has
+  // For a session that has moved to another thread: takes that thread's equal of the statement, or makes
   // one. Otherwise its plans would pass to and fro between two processors' caches.
   void bring_home(std::shared_ptr<Prepared>& prepared);
   // Shares it, if it is fit and there is room. One that has no name is kept for a while.
@@ -45,6 +45,9 @@ class SharedStatements {
 
   Shelf& shelf();
   bool share(ByteView key, Prepared& prepared, Script& its_script);
+  void put_on_shelf(const std::shared_ptr<Prepared>& prepared, bool named);
+  // They stay for as long as their sessions like, so they must leave room for others, and for more plans.
+  [[nodiscard]] bool has_room_for_named() const { return memory_.account.held() <= memory_.limit / 2; }
   [[nodiscard]] bool is_crowded() const { return memory_.account.held() > memory_.limit - memory_.limit / 4; }
 
   SharedMemory memory_;
