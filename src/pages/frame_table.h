@@ -2,6 +2,7 @@
 
 #include <array>
 #include <boost/container/small_vector.hpp>
+#include <boost/container/static_vector.hpp>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -112,6 +113,12 @@ class FrameTable {
     std::atomic<std::size_t> waiting = 0;
     CondVar frame_freed;
   };
+  // Free frames that a worker has taken in advance, so that few misses need the lock that all share. They
+  // count as used.
+  struct alignas(64) Handful {
+    Mutex mutex;  // After free_mutex_.
+    boost::container::static_vector<Frame*, 12> frames GUARDED_BY(mutex);
+  };
   struct alignas(64) Stripe {
     Latch latch;
   };
@@ -136,6 +143,8 @@ class FrameTable {
   [[nodiscard]] std::size_t write_batch() const { return std::min<std::size_t>(capacity_ / 64, 64); }
   // These need free_mutex_.
   Frame* pop_free_frame();
+  void refill(Handful& handful);
+  void take_back_handfuls();
   void retire(Frame& frame);
   void note_newcomer(Frame& frame);
   [[nodiscard]] std::size_t free_count() const;
@@ -154,10 +163,11 @@ class FrameTable {
   Frame* const frames_;
   std::atomic<std::uint32_t>* const buckets_;  // A frame's index plus one; chains are read without a lock.
   std::array<Stripe, 1024> stripes_;
+  std::array<Handful, 64> handfuls_;
 
   std::atomic<std::uint64_t> dirtied_page_count_ = 0;
   std::atomic<std::size_t> used_ = 0;
-  Mutex free_mutex_;
+  alignas(64) Mutex free_mutex_;
   std::vector<Frame*> free_;  // Guarded by free_mutex_.
   std::priority_queue<Frame*, std::vector<Frame*>, std::greater<>>
       retired_;  // Guarded by free_mutex_. Without memory.
@@ -171,7 +181,7 @@ class FrameTable {
   CondVar evictor_needed_;
   std::atomic<std::size_t> hand_ = 0;
   std::atomic<Instant> deadlocked_since_ = kNever;
-  Mutex spent_mutex_;
+  alignas(64) Mutex spent_mutex_;
   std::deque<std::pair<Frame*, PageId>> spent_;  // Guarded by spent_mutex_.
 };
 

@@ -115,7 +115,7 @@ class PositionFile {
   using Chunks = std::map<std::uint64_t, std::unique_ptr<Chunk>>;
   // Which counts where the two differ.
   enum class Copy : std::uint8_t { kBetter, kFirst, kTwin };
-  struct Stripe {
+  struct alignas(64) Stripe {
     Mutex mutex;                                             // Guards the rest.
     Chunks chunks;                                           // Those that are loaded.
     std::map<std::uint64_t, std::vector<Change>> journaled;  // For the others.
@@ -158,12 +158,13 @@ class PositionFile {
   std::array<Stripe, 64> stripes_;
   std::atomic<std::size_t> memory_ = 0;
   std::atomic<std::uint64_t> page_count_ = 0;  // Those that have disk space.
-  std::atomic<std::uint64_t> recent_count_ = 0;
-  std::uint64_t chunks_at_open_ = 0;  // Later ones had no versions.
+  std::uint64_t chunks_at_open_ = 0;           // Later ones had no versions.
   std::atomic<bool> lost_ = false;
   std::atomic<bool> short_of_space_ = false;
-  std::atomic<Lsn> newest_logged_ = Lsn();
   Control* const control_;
+  // Every change writes these, and every miss reads those above.
+  alignas(64) std::atomic<std::uint64_t> recent_count_ = 0;
+  std::atomic<Lsn> newest_logged_ = Lsn();
   VersionDigests digests_;
 
   Mutex sync_mutex_;

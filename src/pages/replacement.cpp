@@ -3,6 +3,7 @@
 
 #include "pages/frame_table.h"
 #include "runtime/wait_times.h"
+#include "runtime/workers.h"
 
 namespace tideline {
 namespace {
@@ -30,6 +31,16 @@ unsigned cool_down(Frame& frame) {
 }  // namespace
 
 Result<Frame*> FrameTable::take_free_frame(Need need) {
+  Handful& handful = handfuls_[worker_number() % handfuls_.size()];
+  {
+    const MutexLock own(handful.mutex);
+    if (!handful.frames.empty()) {
+      Frame* const frame = handful.frames.back();
+      handful.frames.pop_back();
+      if (!handful.frames.empty()) __builtin_prefetch(handful.frames.back(), 1);
+      return frame;
+    }
+  }
   std::unique_lock lock(free_mutex_);
   if (free_count() + leaving_count_ < (has_frame_for(need) ? reserve() : most_leaving())) {
     lock.unlock();
@@ -54,7 +65,29 @@ Result<Frame*> FrameTable::take_free_frame(Need need) {
   if (deadlocked_since_.load(std::memory_order_relaxed) != kNever) deadlocked_since_ = kNever;
   wake_whoever_can_go_on();
   note_newcomer(*frame);
+  refill(handful);
   return frame;
+}
+
+// Only while frames are plenty. All handfuls together are at most half the reserve.
+void FrameTable::refill(Handful& handful) {
+  const std::size_t plenty = reserve() / 2;
+  const MutexLock lock(handful.mutex);
+  const std::size_t wanted = std::min(handful.frames.capacity(), plenty / handfuls_.size());
+  while (handful.frames.size() < wanted && free_.size() > plenty) {
+    Frame* const frame = pop_free_frame();
+    if (frame == nullptr) return;
+    note_newcomer(*frame);
+    handful.frames.push_back(frame);
+  }
+}
+
+void FrameTable::take_back_handfuls() {
+  for (Handful& handful : handfuls_) {
+    const MutexLock lock(handful.mutex);
+    free_.insert(free_.end(), handful.frames.begin(), handful.frames.end());
+    handful.frames.clear();
+  }
 }
 
 // A client that fails lets go of its pins, and so ends a deadlock.
@@ -69,6 +102,12 @@ Result<> FrameTable::reason_to_give_up() const {
 
 // Frames that are dirty, or being read, wait for the disk or a standby, which is no deadlock.
 void FrameTable::look_for_deadlock() {
+  {
+    const std::lock_guard lock(free_mutex_);
+    const std::size_t had = free_.size();
+    take_back_handfuls();
+    if (free_.size() > had) return wake_whoever_can_go_on();
+  }
   const auto stays_pinned = [](const Frame& frame) {
     const std::uint32_t pins = frame.pins.load(std::memory_order_relaxed);
     return pins != 0 && frame.state.load() != Frame::kLoading;  // A retired one has kUnowned.
@@ -143,6 +182,7 @@ std::vector<PageId> FrameTable::retire_surplus() {
   if (used_ <= limit + retired_count_) return dirty;
   {
     const std::lock_guard lock(free_mutex_);
+    take_back_handfuls();
     const auto surplus = std::ranges::partition(free_, [&](Frame* frame) { return frame < frames_ + limit; });
     for (Frame* frame : surplus) retire(*frame);
     free_.erase(surplus.begin(), surplus.end());
