@@ -19,6 +19,7 @@
 #include "runtime/stand_in.h"
 #include "runtime/task.h"
 #include "runtime/wait_times.h"
+#include "runtime/worker_balance.h"
 #include "runtime/workers.h"
 
 #if TIDELINE_ASAN
@@ -63,6 +64,10 @@ class Worker {
  public:
   // Those that are not set aside. The list only grows, so it is read without a lock.
   [[nodiscard]] static std::span<Worker* const> homes() { return pool_of(false).started(); }
+  [[nodiscard]] static std::span<Worker* const> open_homes() {
+    const std::span<Worker* const> all = homes();
+    return all.first(std::min(all.size(), pool_of(false).balance.open()));
+  }
 
   // Workers live as long as the process. Null if none can be started.
   static Worker* least_loaded(bool aside) {
@@ -111,13 +116,11 @@ class Worker {
 
   // A worker that should take one of this one's tasks for good, which is then counted there.
   [[nodiscard]] Worker* shed_one(Instant time) {
-    if (delay() < kSlice || time < next_shedding_) return nullptr;
-    next_shedding_ = time + delay();  // By then the last move shows.
-    Worker* const idlest = *std::ranges::min_element(homes(), {}, &Worker::delay);
-    if (idlest->delay() >= kSlice / 4) return nullptr;  // Where all queue, a move only cools its caches.
-    ++idlest->load_;
+    Worker* const other = better_home(time);
+    if (other == nullptr) return nullptr;
+    ++other->load_;
     unload();
-    return idlest;
+    return other;
   }
 
   [[nodiscard]] bool has_work_under_way(Instant time) {
@@ -131,6 +134,7 @@ class Worker {
 
     std::vector<Worker*> places = std::vector<Worker*>(cpu_count());
     std::atomic<std::size_t> count = 0;
+    WorkerBalance balance{places.size(), now()};
   };
   static Pool& pool_of(bool aside) {
     static auto* const pools = new std::array<Pool, 2>;
@@ -177,7 +181,21 @@ class Worker {
     return nullptr;
   }
 
+  Worker* better_home(Instant time) {
+    WorkerBalance& balance = pool_of(false).balance;
+    balance.review(time);
+    const std::span<Worker* const> open = open_homes();
+    if (number_ >= open.size())
+      return *std::ranges::min_element(open, {}, [](const Worker* one) { return one->load_.load(); });
+    if (time < next_shedding_ || std::ranges::all_of(lines_, &Queue::empty)) return nullptr;
+    next_shedding_ = time + kSlice;
+    const std::optional<std::size_t> other = balance.relieve(number_, load_);
+    return other && *other < open.size() ? open[*other] : nullptr;
+  }
+
   [[noreturn]] void run(bool aside) {
+    WorkerBalance& balance = pool_of(aside).balance;
+    balance.note_awake(number_, now());
     HoldMeter holds;
     listen_for_bell();
     for (Instant time = now();;) {
@@ -185,8 +203,10 @@ class Worker {
       const auto line = std::ranges::find_if(lines_, [](const Queue& queue) { return !queue.empty(); });
       if (line == lines_.end()) {
         delay_.store({}, std::memory_order_relaxed);
+        balance.note_asleep(number_, time);
         sleep(time);
         exchanged_at_ = time = now();
+        balance.note_awake(number_, time);
         continue;
       }
       LightStrand& strand = line->front();
@@ -430,7 +450,7 @@ void LightStrand::move_to(Worker& worker) {
 
 Duration queueing_delay() {
   if (stand_in != nullptr) return {};
-  const std::span<Worker* const> workers = Worker::homes();
+  const std::span<Worker* const> workers = Worker::open_homes();
   Duration sum{};
   for (const Worker* worker : workers) sum += worker->delay();
   return workers.empty() ? sum : sum / std::ssize(workers);
