@@ -29,11 +29,52 @@ The memory rig's shard on a quiet 32-core EPYC. Each option was switched on alon
   waited 3 to 14 µs for a core, against 1 when pinned. That is too little to explain it.
 - **Cores of its own give a node about 12%,** and half the workers about 8%, or 50% stepwise.
 
-## Decision
+At that point the default stayed. Half as many workers would halve what a node alone on its machine can compute. With 16, two of three trials had also failed to hold 40,000 a second, for reasons unknown.
 
-**The default stays:** a worker for each core that the process may use. Half as many would halve what a node alone on its machine can compute, and a node cannot see how
-many others share its cores. With 16 workers, two of three trials also failed to hold 40,000 a second, one of them on a quiet host, and we do not know why.
-Nodes that share a machine should each be started on cores of their own, as with `taskset`. A node then starts that many workers.
+## More that did not help
 
-**Next to try:** keep sessions on few workers, and open another only when those are mostly busy. The present signal for moving a session, a millisecond in line, is too coarse for that:
-short reads would stay on half the cores. The count of cores also ignores a container's quota of processor time.
+One shard, each option for 3 s between runs without it (`bench/x.py` in [the second patch](prototypes/gathered-workers.patch)). The host withheld a fifth of the processor time, so the rates are low.
+
+| Option | Top rate, thousands | Workers' µs in run queues |
+|---|--:|--:|
+| None | 46.2, 47.6, 47.2, 47.9 | 171 to 186 |
+| Flushers, senders and conduits ask for slices of 100 µs | 42.4 | 170 |
+| That, and workers for 1 ms | 44.9 | 170 |
+| `SCHED_BATCH` for background threads | 49.0 | 172 |
+| That, with the short slices; and with workers in `SCHED_BATCH` too | 43.7; 46.3 | 179; 192 |
+| `SCHED_IDLE` for background threads, with the short slices | 35.9 | 122 |
+| 32 workers, each pinned | 47.0 | 126 |
+| 12 or 16 workers on cores that no other thread of the nodes may use | 51.4, 51.0 | 14 |
+
+Whatever we chose, 28 to 36% of the machine idled. We guess that the kernel will not wake a thread on a virtual core that has halted, but did not trace it.
+A worker that loses its core between taking its place in the log and filling it holds up every commit. With 32 workers the flusher waited so for about 11% of the time, and with 12 for 3%.
+
+## Decision: gather sessions
+
+Each worker counts its time awake. As many are *open* as that keeps 70% awake, and at least eight. Between two transactions a session leaves a worker that is not open,
+or one with a queue that is much busier than another. This replaces the move after a millisecond in line. A node that needs all of 32 cores opens them in about a quarter of a second.
+Time awake includes time without a core. Processor time would not do: on a crowded machine each worker would look idle, and ever fewer would stay open.
+
+One shard on a quiet 32-core EPYC, switched between runs of 2 or 3 s. The last column adds [two other changes](shared-between-workers.md), and one that gained nothing.
+
+| Thousands a second | Spread over 32 | Gathered | With the others |
+|---|--:|--:|--:|
+| Eight payments in a round trip | 59.4, 55.8, 62.6 | 61.8, 62.9, **38.8** | 67.4, 68.5, **51.6** |
+| The workers' µs for each | 120, 139, 129 | 119, 122, 135 | 111, 112, 120 |
+| Their µs in run queues | 145, 182, 158 | 66, 81, 78 | 66, 66, 75 |
+| Without receipts | 122.8 | | 141.5 |
+| Singly, from 512 clients | 47.9 | | 52.4 |
+| **A round trip for each statement** | 5.6, 6.6 | **13.3, 13.2** | |
+| Reads by key, from 12 clients | 110 | 110 | |
+| **From 32** | 52, 50 | **135, 141** | |
+| **From 128** | 131 | **294** | |
+| At 40,000: p99, ms | 18.8, 11.0 | | 16.4, **195** |
+| The machine's µs for a payment | 375, 410 | | 401, 438 |
+
+The third round is worse. The host withheld 217 s in all, and the two runs after it were slow too, so we take it for a slow spell, but did not show that. Those two tried
+85% and 55% awake, gave 47.1 and 46.5, and so decide nothing. In the run with a p99 of 195 ms, flow control held writes back.
+
+- **Short requests gain most,** since each of them used to wake a worker. We had expected reads to lose, and did not find out why 32 spread readers were slower than 12.
+- **At a fixed 40,000 nothing is gained.** The targets of 100,000 payments, 235 µs and 5 ms are all missed. The machine gives about 23 cores' worth, and a payment takes 335 µs of that, less than half of it on the primary.
+  Each synchronous standby's sender and conduit also run for 8 or 9 µs a payment, and wait nearly as long for a core, so those single threads are the next limit.
+- A node with eight cores or fewer has all its workers open. Only the rule for moves changes there, and that was not timed on a quiet machine.
