@@ -73,6 +73,13 @@ def load(jobs):
         run.result()
 
 
+OF_NEW_TYPES = [  # The last release would panic at reading any of these.
+    "CREATE VIEW hours AS SELECT '9:00'::time",
+    "CREATE VIEW positions AS SELECT ARRAY['0/0'::pg_lsn]",
+    "CREATE TABLE outbox (writer xid8)",
+]
+
+
 def has_frames(shard):
     def is_framed(path):
         with path.open("rb") as stored:
@@ -113,6 +120,9 @@ def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, monkeypat
             assert "runs 0.4.0; upgrade it" in refusal.stderr
         shard.run("switchover", "--to", "n2")
         assert "runs 0.4.0; upgrade it" in shard.heard("node", "finish-upgrade").stderr
+        for text in OF_NEW_TYPES:
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="must first run"):
+                shard.sql(text)
         settle()
         for name in ("n3", "n2"):
             shard.run("switchover", "--to", name)

@@ -1,9 +1,23 @@
 #include "sql/ddl/release_gate.h"
 
+#include <algorithm>
+#include <array>
+
 #include "sql/engine.h"
 #include "sql/exec/runtime.h"
 
 namespace tideline::sql {
+
+bool is_known_to_last_release(TypeId type) {
+  using enum TypeId;
+  constexpr std::array kKnown{kBool,        kBytea,    kChar,    kName,         kInt8,     kInt2,
+                              kInt4,        kRegproc,  kText,    kOid,          kJson,     kFloat4,
+                              kFloat8,      kUnknown,  kBpchar,  kVarchar,      kDate,     kTimestamp,
+                              kTimestampTz, kInterval, kNumeric, kRegprocedure, kRegclass, kRegtype,
+                              kVoid,        kUuid,     kJsonb,   kRegnamespace, kRegrole};
+  const TypeId scalar = is_array(type) && type != kOidVector ? info_of(type).element : type;
+  return is_enum(scalar) || std::ranges::count(kKnown, scalar) > 0;
+}
 
 void require_upgraded_shard(Runtime& runtime, std::string_view command) {
   const CatalogPtr catalog = runtime.latest_catalog();

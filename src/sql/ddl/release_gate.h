@@ -23,9 +23,11 @@ void require_upgraded_shard(Runtime& runtime, std::string_view command);
 [[nodiscard]] Result<bool> mark_shard_upgraded(Engine& engine, txn::Transaction& transaction,
                                                const Catalog& catalog);
 
+// 0.4.0 panics at the number of any other type, even in a view's record.
+[[nodiscard]] bool is_known_to_last_release(TypeId type);
 // Whether 0.4.0 has no columns or keys of it.
 [[nodiscard]] inline bool is_newly_storable(TypeId type) {
-  return is_array(type) || is_composite(type) || is_bits(type) || is_network(type) || type == TypeId::kTime;
+  return is_array(type) || !is_known_to_last_release(type);
 }
 
 }  // namespace tideline::sql

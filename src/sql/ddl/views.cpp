@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/ddl/release_gate.h"
 #include "sql/ddl/routines.h"
 #include "sql/plan/view_recorder.h"
 #include "sql/plan/view_text.h"
@@ -49,6 +50,8 @@ void name_columns(Runtime& runtime, View& view, const std::vector<OutputColumn>&
           holds_composites(type) &&
           find_user_type(*runtime.latest_catalog(), definer_of_row(type)) == nullptr)
         throw unsupported("a row that is of no composite type as a column of a view");
+      if (!is_known_to_last_release(given[i].type.id))
+        require_upgraded_shard(runtime, "a view with type " + type_name(given[i].type, &runtime));
       view.columns.push_back({name, given[i].type});
     } else if (view.columns[i].name != name ||
                !view.columns[i].takes(
