@@ -123,6 +123,32 @@ def test_it_ends_as_a_postgresql_subscriber_does(lone_node, publisher, postgres,
     assert refusal(ours, "INSERT INTO children VALUES (99, 99)") == "23503"
 
 
+ALIKE = """
+CREATE TYPE side AS ENUM ('debit'); CREATE TYPE leg AS (s side, n int);
+CREATE TABLE alike (l leg, n numeric, d interval, j jsonb, f float8, s side[]);
+ALTER TABLE alike REPLICA IDENTITY FULL;
+CREATE TABLE rounded (n numeric); ALTER TABLE rounded REPLICA IDENTITY FULL;
+"""
+SECOND_OF_EACH_PAIR = """
+INSERT INTO alike (l) VALUES ('(,)'), (NULL); DELETE FROM alike WHERE l::text IS NULL;
+INSERT INTO alike (n) VALUES (1.0), (1.00); DELETE FROM alike WHERE n::text = '1.00';
+INSERT INTO alike (d) VALUES ('24:00'), ('1 day'); UPDATE alike SET s = '{debit}' WHERE d::text = '1 day';
+INSERT INTO alike (j) VALUES ('1'), ('1.0'); UPDATE alike SET l = '(debit,1)' WHERE j::text = '1.0';
+INSERT INTO alike (f) VALUES ('0'), ('-0'); DELETE FROM alike WHERE f::text = '-0';
+UPDATE alike SET n = n; INSERT INTO rounded VALUES (1.5); DELETE FROM rounded;
+"""
+
+
+@pytest.mark.parametrize("binary", [False, True])
+def test_rows_without_a_key_that_are_only_alike_are_told_apart(lone_node, publisher, binary):
+    subscribe(lone_node, publisher, ALIKE, f"WITH (binary = {binary})")
+    lone_node.sql("ALTER TABLE rounded ALTER n TYPE numeric(5, 2)")
+    catch_up(lone_node.conninfo(), publisher)
+    sql(publisher, SECOND_OF_EACH_PAIR)
+    catch_up(lone_node.conninfo(), publisher)
+    assert_equal(lone_node.conninfo(), publisher)
+
+
 def test_each_change_is_applied_once_through_failovers(steady_shard, publisher):
     shard = steady_shard
     # Without a key, a doubled row would go unnoticed by the subscription. This many are copied in parts.

@@ -2,6 +2,7 @@
 
 import psycopg
 import pytest
+from harness import sql
 from postgres import running_postgres
 from psycopg import pq
 
@@ -69,6 +70,7 @@ TRUNCATE low; TRUNCATE split; ALTER TABLE split DETACH PARTITION low; INSERT INT
 TRUNCATE parent RESTART IDENTITY CASCADE; TRUNCATE side.whole
 INSERT INTO last VALUES ('the end')
 """
+ENUMS = "SELECT typname, oid FROM pg_type WHERE typname IN ('mood', 'tone', '_tone')"
 
 
 def slot_of(publications, binary):
@@ -91,7 +93,7 @@ def decoded(conninfo, publications, binary, more=""):
     return messages
 
 
-def comparable(messages, binary):
+def comparable(messages, enums):
     """Either may introduce a table again, so each change is given with its table's last introduction."""
     tables, types = {}, []
     for message in messages:
@@ -102,8 +104,10 @@ def comparable(messages, binary):
             tables[oid], types = (types, without_user_types(rest, messages)), []
         elif kind == b"T":
             yield kind, rest[0], [tables[rest[at : at + 4]] for at in range(1, len(rest), 4)]
-        elif binary and kind == b"I" and b"chords" in tables[oid][1]:
-            yield kind, tables[oid], len(rest)  # Its values hold the oids of their types.
+        elif kind == b"I" and b"chords" in tables[oid][1]:
+            for name, number in enums:  # Its values hold the oids of their types.
+                rest = rest.replace(number.to_bytes(4), name.encode())
+            yield kind, tables[oid], rest
         else:
             yield (kind, len(message)) if kind in b"BC" else (kind, tables[oid], rest)
 
@@ -137,7 +141,7 @@ def test_messages_are_those_of_postgres(lone_node, publisher):
             for line in CHANGES.strip().splitlines():
                 connection.execute(line)
     for stream in streams:
-        ours, theirs = (list(comparable(decoded(each, *stream), stream[1] == "on")) for each in servers)
+        ours, theirs = (list(comparable(decoded(each, *stream), sql(each, ENUMS))) for each in servers)
         assert len(theirs) > 15
         assert ours == theirs
 

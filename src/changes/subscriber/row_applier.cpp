@@ -28,23 +28,39 @@ bool fits(const RowChange& change, const incoming::Relation& relation) {
          (change.action == RowChange::kDelete || change.after.size() == columns);
 }
 
-// This table's own identity if the publisher sends it, as with REPLICA IDENTITY FULL. Else the publisher's.
-std::vector<std::size_t> key_of(const incoming::Relation& remote, const sql::Table& table) {
+std::vector<std::size_t> sent_identity(const incoming::Relation& remote) {
   std::vector<std::size_t> sent;
   for (std::size_t at = 0; at < remote.columns.size(); ++at) {
     if (remote.in_identity[at]) sent.push_back(at);
   }
+  return sent;
+}
+
+// This table's own identity. Empty unless the publisher sends it, as with REPLICA IDENTITY FULL.
+std::vector<std::size_t> own_identity(const incoming::Relation& remote, const sql::Table& table) {
+  const std::vector<std::size_t> sent = sent_identity(remote);
   const sql::Index* index = sql::identity_index_of(table);
   if (index == nullptr) index = table.primary_key();
-  if (index == nullptr) return sent;
+  if (index == nullptr) return {};
   std::vector<std::size_t> own;
   for (const sql::KeyPart& part : index->parts) {
     const auto found = std::ranges::find(sent, table.columns[part.column].name,
                                          [&](std::size_t at) { return remote.columns[at]; });
-    if (found == sent.end()) return sent;
+    if (found == sent.end()) return {};
     own.push_back(*found);
   }
   return own;
+}
+
+// A missing column is for the statement to report.
+sql::Representation representation_of(const sql::Table& table, const std::string& name) {
+  const auto column = table.find_column(name);
+  return column ? sql::info_of(table.columns[*column].type.id).representation : sql::Representation::kBytes;
+}
+
+bool has_one_spelling(sql::Representation kind) {
+  using enum sql::Representation;
+  return kind == kInteger || kind == kBytes || kind == kPaddedBytes || kind == kUuid;
 }
 
 }  // namespace
@@ -84,7 +100,15 @@ void RowApplier::resolve(Target& target) {
                    name_of(target.remote))
         .with_hint("Create it, and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
   }
-  target.key = key_of(target.remote, *target.table);
+  target.key = own_identity(target.remote, *target.table);
+  target.spelled.clear();
+  if (target.key.empty()) {
+    target.key = sent_identity(target.remote);
+    for (const std::size_t at : target.key) {
+      if (!has_one_spelling(representation_of(*target.table, target.remote.columns[at])))
+        target.spelled.insert(at);
+    }
+  }
   const auto copied = copied_at_.find(target.table->oid);
   target.wanted_from = copied != copied_at_.end() ? copied->second : Lsn::max();
   if (copied == copied_at_.end() && reported_strangers_.insert(target.table->oid).second) {
@@ -94,7 +118,7 @@ void RowApplier::resolve(Target& target) {
   }
 }
 
-void RowApplier::lay_out(const Target& target, const RowChange& change) {
+void RowApplier::lay_out(const Target& target, const RowChange& change, Match match) {
   const auto add = [this](const Field& field) {
     parameters_.push_back({field.kind == Field::kNull ? std::nullopt : std::optional(field.bytes),
                            field.kind == Field::kBinary ? sql::WireFormat::kBinary : sql::WireFormat::kText});
@@ -106,6 +130,7 @@ void RowApplier::lay_out(const Target& target, const RowChange& change) {
     if (field.kind != Field::kUnchanged) add(field);
   }
   if (change.action == RowChange::kInsert) return;
+  form_ += static_cast<char>(match);
   for (const std::size_t at : target.key) {
     const Field& field = change.identity()[at];
     form_ += static_cast<char>(field.kind);
@@ -113,15 +138,23 @@ void RowApplier::lay_out(const Target& target, const RowChange& change) {
   }
 }
 
-std::string RowApplier::condition_for(const Target& target, const RowChange& change,
+std::string RowApplier::condition_for(const Target& target, const RowChange& change, Match match,
                                       std::size_t parameters_before) {
   std::vector<std::string> tests;
   for (const std::size_t at : target.key) {
     const Field::Kind kind = change.identity()[at].kind;
     if (kind == Field::kUnchanged) break;
     const std::string column = quoted_list({&target.remote.columns[at], 1});
-    tests.push_back(kind == Field::kNull ? column + " IS NULL"
-                                         : fmt::format("{} = ${}", column, ++parameters_before));
+    if (kind == Field::kNull) {
+      // IS NULL would also hold for a row whose fields are all NULL.
+      const bool is_row =
+          representation_of(*target.table, target.remote.columns[at]) == sql::Representation::kComposite;
+      tests.push_back(is_row ? fmt::format("num_nulls({}) = 1", column) : column + " IS NULL");
+      continue;
+    }
+    tests.push_back(fmt::format("{} = ${}", column, ++parameters_before));
+    if (match == Match::kIdentical && target.spelled.contains(at))
+      tests.back() += fmt::format(" AND {}::text = ${}::text", column, parameters_before);
   }
   if (tests.empty() || tests.size() < target.key.size()) {
     throw SqlError(sql::sqlstate::kNotInPrerequisiteState,
@@ -130,9 +163,10 @@ std::string RowApplier::condition_for(const Target& target, const RowChange& cha
   return fmt::format(" WHERE {}", fmt::join(tests, " AND "));
 }
 
-std::string RowApplier::statement_for(const Target& target, const RowChange& change) {
+std::string RowApplier::statement_for(const Target& target, const RowChange& change, Match match) {
   const std::string table = name_of(target.remote);
-  if (change.action == RowChange::kDelete) return "DELETE FROM " + table + condition_for(target, change, 0);
+  if (change.action == RowChange::kDelete)
+    return "DELETE FROM " + table + condition_for(target, change, match, 0);
   if (change.after.empty() && change.action == RowChange::kInsert)
     return "INSERT INTO " + table + " DEFAULT VALUES";
   std::vector<std::string> values;
@@ -149,7 +183,7 @@ std::string RowApplier::statement_for(const Target& target, const RowChange& cha
   }
   if (change.action == RowChange::kUpdate)
     return fmt::format("UPDATE {} SET {}{}", table, fmt::join(values, ", "),
-                       condition_for(target, change, parameters));
+                       condition_for(target, change, match, parameters));
   return fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES ({})", table,
                      quoted_list(target.remote.columns), fmt::join(values, ", "));
 }
@@ -167,7 +201,7 @@ const std::string& RowApplier::prepare(Target& target, const std::function<std::
 void RowApplier::anticipate(const RowChange& change) {
   const auto target = targets_.find(change.relation);
   if (target == targets_.end() || !fits(change, target->second.remote)) return;
-  lay_out(target->second, change);
+  lay_out(target->second, change, target->second.spelled.empty() ? Match::kEqual : Match::kIdentical);
   const auto statement = target->second.statements.find(form_);
   if (statement != target->second.statements.end())
     session_.sql().anticipate(statement->second, parameters_, false);
@@ -179,21 +213,26 @@ void RowApplier::apply(const RowChange& change, Lsn commit) {
   if (!fits(change, target.remote))
     throw SqlError(sql::sqlstate::kProtocolViolation,
                    "the publisher sent a row with a wrong number of columns");
-  lay_out(target, change);
   session_.as_owner_of(*target.table, [&] {
-    const std::string& statement = prepare(target, [&] { return statement_for(target, change); });
-    if (session_.execute(statement, parameters_) || change.action == RowChange::kInsert) return;
-    // A trigger may have called the change off.
-    if (!has_replica_triggers(*target.catalog, *target.table) || !has_row(target, change))
-      throw missing_row(target, change);
+    // None is identical if a column has another scale here.
+    if (!target.spelled.empty() && write(target, change, Match::kIdentical)) return;
+    if (!write(target, change, Match::kEqual)) throw missing_row(target, change);
   });
 }
 
-bool RowApplier::has_row(Target& target, const RowChange& change) {
-  lay_out(target, {.action = RowChange::kDelete, .before = change.identity()});
+bool RowApplier::write(Target& target, const RowChange& change, Match match) {
+  lay_out(target, change, match);
+  const std::string& statement = prepare(target, [&] { return statement_for(target, change, match); });
+  if (session_.execute(statement, parameters_) || change.action == RowChange::kInsert) return true;
+  // A trigger may have called the change off.
+  return has_replica_triggers(*target.catalog, *target.table) && has_row(target, change, match);
+}
+
+bool RowApplier::has_row(Target& target, const RowChange& change, Match match) {
+  lay_out(target, {.action = RowChange::kDelete, .before = change.identity()}, match);
   form_[0] = 'S';
   const auto text = [&] {
-    return "SELECT 1 FROM " + name_of(target.remote) + condition_for(target, change, 0);
+    return "SELECT 1 FROM " + name_of(target.remote) + condition_for(target, change, match, 0);
   };
   return session_.execute(prepare(target, text), parameters_);
 }

@@ -22,13 +22,16 @@ class RowApplier {
   void apply(const incoming::Truncation& truncation, Lsn commit);
 
  private:
+  enum class Match : char { kIdentical = 'i', kEqual = 'e' };
+
   struct Target {
     incoming::Relation remote;
     // The rest is as of this catalog.
     sql::CatalogPtr catalog;
     const sql::Table* table = nullptr;
     Lsn wanted_from;
-    std::vector<std::size_t> key;                   // The remote columns by which a row is found.
+    std::vector<std::size_t> key;   // The remote columns by which a row is found.
+    std::set<std::size_t> spelled;  // Those in which two rows may be equal yet differ, as 1.0 and 1.00.
     std::map<std::string, std::string> statements;  // Their names, by form.
   };
 
@@ -36,12 +39,15 @@ class RowApplier {
   void resolve(Target& target);
   void forget_statements(Target& target);
   // Sets `form_` and `parameters_`.
-  void lay_out(const Target& target, const incoming::RowChange& change);
+  void lay_out(const Target& target, const incoming::RowChange& change, Match match);
   const std::string& prepare(Target& target, const std::function<std::string()>& text);
-  [[nodiscard]] bool has_row(Target& target, const incoming::RowChange& change);
-  [[nodiscard]] static std::string statement_for(const Target& target, const incoming::RowChange& change);
+  // False if there is no such row.
+  [[nodiscard]] bool write(Target& target, const incoming::RowChange& change, Match match);
+  [[nodiscard]] bool has_row(Target& target, const incoming::RowChange& change, Match match);
+  [[nodiscard]] static std::string statement_for(const Target& target, const incoming::RowChange& change,
+                                                 Match match);
   [[nodiscard]] static std::string condition_for(const Target& target, const incoming::RowChange& change,
-                                                 std::size_t parameters_before);
+                                                 Match match, std::size_t parameters_before);
   [[nodiscard]] static sql::SqlError missing_row(const Target& target, const incoming::RowChange& change);
 
   LocalSession& session_;

@@ -5,6 +5,7 @@
 
 #include "sql/types/big_endian.h"
 #include "sql/types/numbers.h"
+#include "sql/types/sent_type.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -182,7 +183,7 @@ Value parse_array_binary(Type element, ByteView bytes, const FormatContext& cont
   if (dimensions > 1) throw unsupported("an array of more than one dimension");
   if (in.get<std::uint32_t>() > 1)
     throw SqlError(sqlstate::kInvalidBinaryRepresentation, "invalid array flags");
-  if (const auto sent = in.get<Oid>(); sent != element.oid()) {
+  if (const auto sent = in.get<Oid>(); contradicts(sent, element)) {
     throw SqlError(sqlstate::kDatatypeMismatch,
                    "binary data has array element type {} instead of expected {} ({})", sent, element.oid(),
                    type_name(element.id));

@@ -6,6 +6,7 @@
 #include "sql/types/array.h"
 #include "sql/types/big_endian.h"
 #include "sql/types/io.h"
+#include "sql/types/sent_type.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -127,7 +128,7 @@ Value parse_composite_binary(TypeId type, ByteView bytes, const FormatContext& c
     throw SqlError(sqlstate::kDatatypeMismatch, "wrong number of columns, expected {}", fields.size());
   CompositeBuilder row;
   for (const CompositeField& field : fields) {
-    if (in.get<Oid>() != field.type.oid())
+    if (contradicts(in.get<Oid>(), field.type))
       throw SqlError(sqlstate::kDatatypeMismatch, "binary data has the wrong type for column {}", field.name);
     const auto size = in.get<std::uint32_t>();
     row.add({field.name, field.type.id,
