@@ -102,6 +102,16 @@ TEST_F(PartitionTest, RightsAreThoseOfTheTableThatIsNamed) {
     EXPECT_EQ(clerk(text), "42501") << text;
 }
 
+TEST_F(PartitionTest, AStatementCannotNarrowTheDefaultThatItWrites) {
+  given(R"(CREATE TABLE rest PARTITION OF t DEFAULT PARTITION BY LIST (k);
+           CREATE TABLE last PARTITION OF rest DEFAULT;
+           CREATE FUNCTION with_room() RETURNS int LANGUAGE plpgsql AS $$BEGIN
+             CREATE TABLE t3 PARTITION OF t FOR VALUES FROM (20) TO (30); RETURN 25; END$$)");
+  expect({{"INSERT INTO rest SELECT with_room()", "55006"},
+          {"INSERT INTO last SELECT with_room()", "55006"},
+          {"SELECT with_room()", "25"}});
+}
+
 TEST_F(PartitionTest, OutlastsARestart) {
   sql.session.reset();
   node.restart();

@@ -51,14 +51,7 @@ TypeId check_calls(Runtime& runtime, const Routine& aggregate, TypeId settled) {
   const Routine instance = instance_of(aggregate, settled);
   const AggregateParts& parts = instance.aggregate;
   const Type state = parts.state.type;
-  const AggregateStep step = bind_step(instance, runtime);
-  if (step.call->kind != ExprKind::kCall || step.call->type.id != state.id)
-    throw SqlError(sqlstate::kDatatypeMismatch, "return type of transition function is not {}",
-                   type_name(state, &runtime));
-  if (step.strict && !parts.has_initial && instance.parameters[0].type.type.id != state.id)
-    throw bad_definition(
-        "must not omit initial value when transition function is strict and transition type is not "
-        "compatible with input type");
+  (void)bind_step(instance, runtime);
   Arena arena(runtime.memory);
   if (parts.has_initial && parts.state == aggregate.aggregate.state)
     (void)parse_text(state, parts.initial, runtime, arena);

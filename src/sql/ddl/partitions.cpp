@@ -2,6 +2,7 @@
 #include "sql/catalog/partitions.h"
 #include "sql/ddl/publications.h"
 #include "sql/exec/reference.h"
+#include "sql/exec/statement_runner.h"
 #include "sql/plan/planner.h"
 
 namespace tideline::sql {
@@ -125,6 +126,19 @@ void narrow_default(SchemaChange& change, Oid parent, Oid added) {
   change.save(rest);
 }
 
+// No lock stops a statement of this session that has called this one. It would go on with the wider bounds.
+void stop_writers_of(SchemaChange& change, Oid default_partition) {
+  change.lock(default_partition, kBlockWrites);
+  const Catalog& catalog = change.catalog();
+  Runtime& runtime = change.runtime;
+  for (const Table* table : tree_of(catalog, *catalog.tables.at(default_partition))) {
+    // Pending events alone do no harm.
+    if ((runtime.has_cursor_on && runtime.has_cursor_on(table->oid)) ||
+        (runtime.runner != nullptr && runtime.runner->is_using(table->oid)))
+      runtime.require_unused(*table, "narrow the default partition");
+  }
+}
+
 // Without a default partition, no row that is being written could belong to the new one.
 void add_partition(SchemaChange& change, const Table& parent, TableEditor& editor,
                    const PgQuery__PartitionBoundSpec& spec) {
@@ -139,7 +153,7 @@ void add_partition(SchemaChange& change, const Table& parent, TableEditor& edito
   PartitionBound bound = bind_bound(change.runtime, parent, spec);
   const PartitionMap& map = partition_map(change.catalog(), parent.oid);
   require_room(map, editor.table().name, bound);
-  if (map.default_member() != nullptr) change.lock(map.default_member()->table->oid, kBlockWrites);
+  if (map.default_member() != nullptr) stop_writers_of(change, map.default_member()->table->oid);
   editor.join(parent, std::move(bound));
 }
 

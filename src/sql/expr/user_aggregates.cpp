@@ -67,8 +67,19 @@ AggregateStep bind_step(const Routine& aggregate, Environment& environment) {
   for (const RoutineParameter& parameter : aggregate.parameters)
     row.push_back(make_column(parameter.type.type, static_cast<std::uint32_t>(row.size())));
   const ExprPtr call = bind_callee(aggregate.aggregate.step, std::move(row), environment);
-  return {call, calls_routine(*call) ? require_routine(environment.catalog(), call->index).strict
-                                     : call->function->strict};
+  const Type state = aggregate.aggregate.state.type;
+  if (call->kind != ExprKind::kCall || call->type.id != state.id)
+    throw SqlError(sqlstate::kDatatypeMismatch, "return type of transition function is not {}",
+                   type_name(state, &environment));
+  const bool strict = calls_routine(*call) ? require_routine(environment.catalog(), call->index).strict
+                                           : call->function->strict;
+  // The first input then becomes the state. The function may have been made strict since CREATE AGGREGATE.
+  if (strict && !aggregate.aggregate.has_initial && aggregate.parameters[0].type.type.id != state.id)
+    throw SqlError(
+        sqlstate::kInvalidFunctionDefinition,
+        "must not omit initial value when transition function is strict and transition type is not "
+        "compatible with input type");
+  return {call, strict};
 }
 
 Expr accumulation_of(const Routine& aggregate, std::vector<ExprPtr> arguments, Environment& environment) {

@@ -48,4 +48,8 @@ DROP AGGREGATE weighed(int, int)
 DROP AGGREGATE joined(jsonb)
 DROP FUNCTION share CASCADE
 SELECT * FROM v
+-- A step that becomes strict must not take its first input for a state of another type.
+CREATE FUNCTION kept(int[], int) RETURNS int[] LANGUAGE sql AS 'SELECT $1 || $2'; CREATE AGGREGATE gathered(int) (SFUNC = kept, STYPE = int[])
+CREATE OR REPLACE FUNCTION kept(int[], int) RETURNS int[] STRICT LANGUAGE sql AS 'SELECT $1 || $2'
+SELECT gathered(n) FROM generate_series(1, 3) n
 RESET search_path; DROP SCHEMA aggregates CASCADE
