@@ -193,6 +193,7 @@ class Drill:
         self.screen.picture(self.shard.picture)
         self.screen.step("Comparing pages under load, then checking every node's books")
         self.result["same_pages"] = self.shard.same_pages()
+        self.result["compare_s"] = round(time.time() - self.ended, 1)
         for load in self.steady_loads:
             load.stop()
 

@@ -14,7 +14,9 @@ import signal
 import sys
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import drill
@@ -24,6 +26,7 @@ from screen import Result, Screen
 SPARE_MEMORY = 2**30
 SIZE = "accounts=2000000"
 FOLDER = f"tideline-rig-{os.getpid()}"
+FILE_KINDS = {".pages": "pages", ".kept": "kept", ".log": "log", ".retired": "spare"}
 # For the last line: each figure's place in the result.
 MAIN_FIGURES = {
     "top": "top.tps",
@@ -36,6 +39,8 @@ MAIN_FIGURES = {
     "p99_rejoin": "rejoin.p99_ms",
     "outage_s": "write_outage_s",
     "rejoin_s": "rejoin.seconds",
+    "backup_s": "backup.seconds",
+    "compare_s": "compare_s",
     "rejoin_by": "rejoin_detail.method",
     "primary_us": "top.primary_cpu_us",
     "machine_us": "a_payment.machine_us",
@@ -55,6 +60,18 @@ def fail_by_signal(number: int, _: object) -> None:
     raise RuntimeError(f"stopped by {signal.Signals(number).name}")
 
 
+def gib_in_files(folder: Path) -> dict[str, float]:
+    """By the kind of a node's file, or the part of the repository."""
+    sizes: Counter[str] = Counter()
+    for parent, _, names in os.walk(folder):
+        inside = Path(parent).relative_to(folder).parts
+        part = "/".join(inside[inside.index("repo") :][:2]) if "repo" in inside else ""
+        for path in (Path(parent, name) for name in names):
+            with suppress(FileNotFoundError):
+                sizes[part or FILE_KINDS.get(path.suffix, "other")] += path.stat().st_blocks * 512
+    return {kind: round(size / 2**30, 1) for kind, size in sizes.most_common() if size >= 2**26}
+
+
 class Rig(drill.Drill):
     """Also counts what the whole machine spends, so nothing else may run on it."""
 
@@ -63,6 +80,7 @@ class Rig(drill.Drill):
         self.costs: dict[str, tools.Spent] = {}
         self.result |= {"rig": args.rig, "program": shutil.which("tideline")}
         self.result["least_free_gib"] = tools.available_memory() >> 30
+        self.result["files_then_gib"] = {}
 
     def timed(self, name: str, work: Callable[[], object]) -> float:
         before = tools.machine_spent()
@@ -73,7 +91,9 @@ class Rig(drill.Drill):
     def watch_memory(self) -> None:
         """Files in memory cannot be paged out, so this ends the run before the kernel ends some process."""
         while (available := tools.available_memory()) > SPARE_MEMORY:
-            self.result["least_free_gib"] = min(self.result["least_free_gib"], available >> 30)
+            if available >> 30 < self.result["least_free_gib"]:
+                self.result["least_free_gib"] = available >> 30
+                self.result["files_then_gib"] = gib_in_files(self.args.dir)
             time.sleep(0.2)
         self.result["least_free_gib"] = 0
         self.result.setdefault("failed", "the machine is out of memory")

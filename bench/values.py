@@ -19,16 +19,16 @@ from shards import Tideline, sql
 from workload import count
 
 DIGEST = "SELECT count(*), sum(length(body)), md5(string_agg(md5(body), '' ORDER BY slot)) FROM receipts"
-KINDS = {".pages": "pages", ".kept": "kept", ".log": "log", ".retired": "spare"}
 
 
 def describe_files(folder: Path, log_end: int) -> str:
     sizes: Counter[str] = Counter()
     for path in folder.rglob("*"):
         unused = path.suffix == ".log" and int(path.stem, 16) > log_end
+        kind = "spare" if unused else rig.FILE_KINDS.get(path.suffix, "other")
         with suppress(FileNotFoundError):
-            sizes["spare" if unused else KINDS.get(path.suffix, "other")] += path.stat().st_blocks * 512
-    return " ".join(f"{kind}={sizes[kind] / 1e9:.2f}" for kind in (*KINDS.values(), "other"))
+            sizes[kind] += path.stat().st_blocks * 512
+    return " ".join(f"{kind}={sizes[kind] / 1e9:.2f}" for kind in (*rig.FILE_KINDS.values(), "other"))
 
 
 def run_phase(run: drill.Drill, folder: Path, name: str, seconds: int, rate: int = 0) -> int:

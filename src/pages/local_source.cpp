@@ -7,7 +7,8 @@ namespace {
 
 // Past this, the reader is better off asking another node.
 constexpr Duration kSavedTimeout = 10s;
-constexpr std::uint64_t kDigestBatchPages = 256;
+// The more large values are read at once, the more of them are neighbours in the log.
+constexpr std::uint64_t kDigestBatchPages = 1024;
 constexpr std::uint64_t kVersionBatchPages = 8192;
 
 // For a whole page that was read from the files after its `edits` were copied. This spares it a frame.
@@ -149,7 +150,7 @@ Result<std::vector<PageSource::Digest>> LocalSource::digest(PageRange range) {
   TRY(parts_.pending.await_inherited());
   TRY(parts_.checkpointer.mend_patches(range, parts_.interruption.get_token()));
   std::vector<Digest> digests;
-  const AlignedBuffer buffer(kDigestBatchPages * kPageBytes);
+  const AlignedBuffer buffer(std::clamp<std::uint64_t>(range.count, 1, kDigestBatchPages) * kPageBytes);
   Lsn newest;
   while (digests.size() < range.count) {
     std::vector<PageBuffer> reads;

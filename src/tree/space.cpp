@@ -164,16 +164,14 @@ std::optional<Space::Extent> Space::add_extent(Owner owner, Use use, bool anywhe
 }
 
 std::optional<PageNumber> Space::take_known(Owner owner, Use use, bool anywhere) {
-  const bool in_runs = use == Use::kValue && !anywhere && values_in_runs_;
   const std::lock_guard lock(memory_);
   Holding& holding = holding_of(owner, use);
   auto chosen = holding.free.begin();
-  if (in_runs) {
+  if (use == Use::kValue && !anywhere) {
     const auto next = holding.free.lower_bound(holding.swept_to);
     const bool goes_on = next != holding.free.end() && next->first == holding.swept_to;
-    chosen = !goes_on && !holding.has_many_gaps() ? holding.free.end()
-             : next != holding.free.end()         ? next
-                                                  : chosen;
+    const bool few_gaps = pages_for_gap_ * holding.free_pages < holding.extents * kExtentPages;
+    chosen = !goes_on && few_gaps ? holding.free.end() : next != holding.free.end() ? next : chosen;
   }
   if (chosen == holding.free.end()) {
     const std::optional<Extent> added = add_extent(owner, use, anywhere);

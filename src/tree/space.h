@@ -65,11 +65,12 @@ class Space {
   [[nodiscard]] static Result<FreePages> free_pages(PageSource& source, std::uint64_t page_count);
   [[nodiscard]] static Result<bool> owns(PageCache& cache, Owner owner, PageNumber page);
 
-  // Gives the owner's lowest free page for that use, or else one in the lowest free extent. Hold no latch.
+  // Gives a free page of the owner's for that use, or else one in the lowest free extent. Hold no latch.
   [[nodiscard]] Result<Claim> reserve(Owner owner, Use use = Use::kOther);
-  // Values that are written in place are cheaper side by side. So they then fill the gaps in one sweep after
-  // another, and take new extents while the gaps are less than a fifth of their space. open() chooses.
-  void place_values_in_runs(bool in_runs) { values_in_runs_ = in_runs; }
+  // Values fill the gaps in one sweep after another, and take new extents while the gaps are few. So those
+  // with near numbers are neighbours in the log, and a copy of the pages reads them together. Values that are
+  // written in place need more gaps, to lie side by side. open() chooses. See journal/values-in-order.md.
+  void place_values_in_runs(bool in_runs) { pages_for_gap_ = in_runs ? 5 : 32; }
   // Does nothing if release_all() has already taken the page from this owner.
   void release(Change& change, const WriteLatch& map, Owner owner, PageNumber page);
   // Reads every map, and none of the pages. The owner must have no Claim. May be repeated.
@@ -99,8 +100,6 @@ class Space {
     std::uint64_t free_pages = 0;
     std::uint64_t extents = 0;
     Extent swept_to = 0;
-
-    [[nodiscard]] bool has_many_gaps() const { return 5 * free_pages >= extents * kExtentPages; }
   };
 
   Space(PageCache& cache, Extent extents);
@@ -120,7 +119,7 @@ class Space {
 
   PageCache& cache_;
   const Extent extents_at_open_;
-  bool values_in_runs_ = false;
+  std::uint64_t pages_for_gap_ = 0;
   Mutex grow_mutex_;  // Held across pins, so never taken under a latch.
   std::atomic<Extent> extents_;
 

@@ -4,6 +4,7 @@
 #include <shared_mutex>
 
 #include "runtime/bad_sectors.h"
+#include "runtime/task.h"
 
 namespace tideline {
 namespace {
@@ -137,6 +138,7 @@ Result<> KeptReader::read(std::span<const Lsn> ends, const History& history, Urg
   }
   std::ranges::sort(order, {}, [&](std::size_t index) { return ends[index]; });
   for (std::size_t first = 0; first < order.size(); first += kBatchRecords) {
+    if (first > 0) yield_task();  // Or a commit that wakes on this processor would wait for milliseconds.
     const auto batch = std::span(order).subspan(first, std::min(kBatchRecords, order.size() - first));
     const std::vector<std::size_t> missing = TRY(try_to_read(batch, ends, history, urgency, found));
     if (missing.empty()) continue;

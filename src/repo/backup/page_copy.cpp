@@ -122,12 +122,15 @@ class SliceCopier {
     contents_.resize(slice_pages * Piece::kBytesPerPage);
     places_.clear();
     Lsn mark = share.free_by.position;
-    TRY(transfer_in_steps(
-        pages.size() * kPageBytes, pace, [&](std::size_t offset, std::size_t bytes) -> Result<> {
-          mark = std::max(
-              mark, TRY(read(share.plan, std::span(pages).subspan(offset / kPageBytes, bytes / kPageBytes))));
-          return {};
-        }));
+    std::span<const PageId> left = pages;
+    TRY(transfer_in_steps(pages.size() * kPageBytes, pace, [&](std::size_t, std::size_t bytes) -> Result<> {
+      if (left.empty()) return {};
+      // Values are neighbours in the log only to some others of their slice, so they are asked for at once.
+      const std::size_t count = has_met_value() ? left.size() : bytes / kPageBytes;
+      mark = std::max(mark, TRY(read(share.plan, left.first(count))));
+      left = left.subspan(count);
+      return {};
+    }));
     if (places_.empty()) return std::nullopt;
     const Framing framing{.note = put_values_last(contents_.data(), places_, pace)};
     std::memcpy(contents_.data() + places_.size() * kPageBytes, places_.data(),
@@ -151,6 +154,11 @@ class SliceCopier {
   }
 
  private:
+  [[nodiscard]] bool has_met_value() {
+    return !places_.empty() &&
+           *page_body(contents_.data() + (places_.size() - 1) * kPageBytes) == kLargeValueMark;
+  }
+
   [[nodiscard]] bool is_worth_storing(const BackupPlan& plan, char choice, const char* page) const {
     if (choice == kCopyAnyway) return true;
     if (page_position(page) > (choice == kCopyIfChanged ? plan.start.position : plan.since)) return true;
