@@ -54,8 +54,8 @@ class ReplacedValues : public SpaceTest {
     return claim.number();
   }
 
-  // Gives how many pages followed the one before them.
-  std::size_t replace_at_random() {
+  // Gives how many pages followed the one before them, within that distance.
+  std::size_t replace_at_random(PageNumber distance = 1) {
     std::ranges::generate(live_, [&] { return take(Space::Use::kValue); });
     std::mt19937_64 random(3);
     PageNumber last = 0;
@@ -63,7 +63,7 @@ class ReplacedValues : public SpaceTest {
     for (std::size_t turn = 0; turn < 10 * kLive; ++turn) {
       PageNumber& replaced = live_[random() % kLive];
       const PageNumber added = take(Space::Use::kValue);
-      adjacent += std::exchange(last, added) + 1 == added ? 1 : 0;
+      adjacent += added - std::exchange(last, added) <= distance ? 1 : 0;
       const PagePin pin = must(storage.cache->pin(Space::map_of(replaced)));
       const WriteLatch map(pin);
       Change change(*storage.cache);
@@ -82,9 +82,9 @@ TEST_F(ReplacedValues, LieInRunsAndTakeAQuarterMoreSpaceIfTheyAreWrittenInPlace)
   EXPECT_LT(std::ranges::max(live_), kLive * 13 / 10);
 }
 
-TEST_F(ReplacedValues, LeaveNoGapsIfTheyAreLogged) {
-  replace_at_random();
-  EXPECT_LE(std::ranges::max(live_), kLive + 2 * Space::kExtentPages);
+TEST_F(ReplacedValues, AreNumberedInTheOrderOfTheLogWithFewGapsIfTheyAreLogged) {
+  EXPECT_GT(replace_at_random(64), 9 * kLive);
+  EXPECT_LE(std::ranges::max(live_), kLive + kLive / 31 + 2 * Space::kExtentPages);
 }
 
 TEST_F(ReplacedValues, ShareNoExtentWithOtherPages) {
