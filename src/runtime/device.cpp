@@ -101,8 +101,9 @@ std::size_t Device::piece_bytes(Urgency urgency) const {
 }
 
 // Catching up must outrun the log, so it has twice the window and bulk work gets what it leaves. Neither
-// starves.
+// starves. Memory has no queue to keep short: a window would only make all bulk work share one processor.
 void Device::admit(Urgency urgency, std::size_t bytes) {
+  if (in_memory_) return;
   std::unique_lock lock(mutex_);
   Line& line = lines_[std::to_underlying(urgency)];
   const Line& catching_up = lines_[std::to_underlying(Urgency::kCatchingUp)];
@@ -120,6 +121,7 @@ void Device::admit(Urgency urgency, std::size_t bytes) {
 }
 
 void Device::release(Urgency urgency, std::size_t bytes, Instant time) {
+  if (in_memory_) return;
   const std::lock_guard lock(mutex_);
   lines_[std::to_underlying(urgency)].bytes_in_flight -= bytes;
   if (time - epoch_began_ >= kEpoch) end_epoch(time);

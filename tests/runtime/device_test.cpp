@@ -54,6 +54,18 @@ TEST(Device, CatchingUpDoesNotStarveBulkWork) {
   EXPECT_TRUE(soon([&] { return caught_up > 100 && bulk > 100; }));
 }
 
+TEST(Device, InMemoryHoldsNothingBack) {
+  Device device(Device::kUsualQueue, true);
+  std::atomic<bool> admitted = false;
+  Task other;
+  const Device::Turn first(device, Urgency::kBulk, Device::kMostWindowBytes);
+  other = start_task("other", [&](const std::stop_token&) {
+    const Device::Turn second(device, Urgency::kBulk, Device::kMostWindowBytes);
+    admitted = true;
+  });
+  EXPECT_TRUE(soon([&] { return admitted.load(); }));
+}
+
 TEST(Device, BatchesOfMissesGiveWayToPressingWrites) {
   constexpr std::size_t kHalfOfReadPlaces = Device::kUsualQueue / 8 * 5 / 2;
   Device device;
