@@ -34,6 +34,16 @@ std::vector<PageSource::Digest> pages_of(Host& host) {
   return must("reading pages", read.get());
 }
 
+// A crash between a hole and its version leaves zeros, which only replay mends.
+std::vector<PageSource::Digest> pages_after_replay(Host& host) {
+  host.down_until = {};
+  if (!eventually(kRecoveryTime, [&] { return host.serves(); }))
+    broken("stuck", "a filled node does not serve");
+  must("a checkpoint", host.ask<void>(kPatience, [](Node& node) { return node.checkpoint({}, {}); }));
+  host.kill(1000h);
+  return pages_of(host);
+}
+
 Result<Client::Rows> rows_of(const Host& host) {
   Client client = TRY(Client::connect(host.config, kPatience));
   Client::Rows all;
@@ -75,10 +85,14 @@ void TwinRestore::compare(Shard& shard, const repo::RestoreTarget& target, const
 
   std::vector<PageSource::Digest> filled = pages_of(twin);
   filled.resize(std::max(filled.size(), pages_.size()), blank_page());
+  std::vector<PageSource::Digest> replayed;
   for (std::size_t page = 0; page < filled.size(); ++page) {
     // Its node has changed a few since.
-    if (filled[page].position <= position &&
-        filled[page] != (page < pages_.size() ? pages_[page] : blank_page()))
+    if (filled[page].position > position ||
+        filled[page] == (page < pages_.size() ? pages_[page] : blank_page()))
+      continue;
+    if (replayed.empty()) replayed = pages_after_replay(twin);
+    if (filled[page] != blank_page() || page >= replayed.size() || replayed[page].position <= position)
       broken("wrong restore", "{} has another page {} on demand", what, page);
   }
 }
