@@ -1,6 +1,8 @@
 #include "runtime/workers.h"
 
+#include <algorithm>
 #include <atomic>
+#include <vector>
 
 #include "runtime/fixture.h"
 #include "runtime/strand.h"
@@ -12,14 +14,18 @@ void compute_for(Duration duration) {
   for (const Instant until = now() + duration; now() < until;) spin_pause();
 }
 
-// Runs `body` on the eight or so tasks that the first worker gets, numbered from 0.
+// Runs `body` on eight or more tasks of one worker, numbered from 0. A worker on which an earlier test's
+// tasks are still ending may get none.
 void on_one_worker(const std::function<void(std::size_t)>& body) {
   const std::size_t tasks = 8 * cpu_count();
   std::atomic<std::size_t> started = 0;
   std::atomic<std::size_t> chosen = 0;
+  std::vector<std::atomic<std::size_t>> counts(cpu_count());
   on_light_tasks(tasks, [&](std::size_t) {
+    ++counts[worker_number()];
     for (++started; started < tasks;) sleep_for(1ms);
-    if (worker_number() == 0) body(chosen++);
+    const auto fullest = std::ranges::max_element(counts, {}, [](const auto& count) { return count.load(); });
+    if (&*fullest == &counts[worker_number()]) body(chosen++);
   });
 }
 
@@ -28,10 +34,10 @@ TEST(Workers, OneWithAQueueHandsTasksToOneThatIsIdle) {
   std::atomic<bool> moved = false;
   const Instant gives_up = now() + 60s;
   on_one_worker([&](std::size_t) {
-    while (!moved && now() < gives_up) {
+    for (const std::size_t first = worker_number(); !moved && now() < gives_up;) {
       compute_for(1ms);
       begin_request(false);
-      if (worker_number() != 0) moved = true;
+      if (worker_number() != first) moved = true;
     }
   });
   EXPECT_TRUE(moved);
