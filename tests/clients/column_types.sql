@@ -14,6 +14,7 @@ CREATE TABLE entries (
 );
 CREATE INDEX ON entries USING gin (details jsonb_path_ops, sides) WHERE id > 0;
 CREATE INDEX ON entries USING gin ((details -> 'tags'));
+CREATE UNIQUE INDEX ON entries (((first).amount));
 CREATE FUNCTION later(anyelement, anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE STRICT AS 'SELECT $2';
 CREATE AGGREGATE last(anyelement) (sfunc = later, stype = anyelement);
 CREATE AGGREGATE how_many(int) (sfunc = array_append, stype = int[], initcond = '{}', finalfunc = cardinality);

@@ -26,8 +26,12 @@ std::string_view nulls_clause(const Index& index) {
 
 bool looks_like_a_call(const Expr& expr) {
   using enum ExprKind;
-  return (expr.kind == kCall && !expr.function->is_operator()) || expr.kind == kCoalesce ||
-         expr.kind == kNullIf || expr.kind == kGreatest || expr.kind == kLeast;
+  if (expr.kind == kCall) {
+    // A name in capitals stands for other syntax, such as (row).field or a slice.
+    const std::string_view name = expr.function->name;
+    return name == kRoutineCall || (name == lowercase(name) && !expr.function->is_operator());
+  }
+  return expr.kind == kCoalesce || expr.kind == kNullIf || expr.kind == kGreatest || expr.kind == kLeast;
 }
 
 // PostgreSQL spells out the step from a domain to its base type, and for an enum it needs to be told.
