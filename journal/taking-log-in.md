@@ -28,6 +28,21 @@ The columns are from two machines, and more of the second's memory had been touc
 | All files in memory at once, to build each group once | They are up to three times the edits, which may be three quarters of the cache |
 | Checkpoints that spill before the old files are read | It would end the wait at any size, and is the next step for caches of many GB. But a spill drops what the groups have forgotten, which the old pieces still need |
 
+### What limits it now
+
+A third machine ran six rejoins in a row, with stopwatches. Its build also held no bulk transfers back in memory. Pages and books were right afterwards.
+
+| One rejoin each | s | Clients' p99, ms | Verifying and copying; writing the log; waiting for replay, s |
+|---|--:|--:|--:|
+| **As it is,** first and last | 2.98; 3.34 | 41; 23 | 1.7 to 1.9; 1.6 to 1.8; 0.7 to 0.8 |
+| Four fetchers for each source, not two | 3.04 | 24 | 1.8; 1.9; 0.6 |
+| Claims of 2 MiB, not 8 | 3.34 | 83 | 1.8; 1.8; 0.8 |
+| Up to eight verifying threads, one for each MiB | 3.76 | 678 | 2.2; 2.0; 0.7 |
+| Those three, and groups' buffers that grow twice as fast | 4.10 | 42 | 2.5; 2.0; 0.9 |
+
+None was kept. Log comes in at 2.1 GB/s, for 3.9 to 4.1 core-seconds a GB. The one appender is occupied for over nine tenths of the time, so it is the limit.
+The next step is to let each conduit verify its own chunk. The thread that writes the log would then allow about 3 GB/s.
+
 ## A standby that keeps up
 
 Flat out, in alternating windows of a second, three or four each. Microseconds for a payment, summed over four standbys. Totals wander by 15, so the threads' own figures say more.
@@ -42,6 +57,11 @@ Flat out, in alternating windows of a second, three or four each. Microseconds f
 | Up to 9,000, gathered for 5 ms and not 2 | Replay | 46 | 45 | No |
 | Relays send 1 MiB at a time, not 256 KiB | Relays and conduits | 43 | 42 | No |
 | Checkpoint steps twice as far apart | Checkpointer | 15 | 10 | No: a rejoin would first replay twice as much of its own log |
+| Groups are merged at 1 to 2 KiB of edits for a page, not half that | Merger | 26 | 16 | Yes |
+
+The last row is after eight seconds with that switch. Alternated, it gave 23 against 10, and 57,000 to 69,000 payments a second against 73,000 to 80,000. That flatters it, since
+one side's put-off merges fall to the other. The edits took 61 and 102 MB, where an earlier run had 66. Those come out of the frames, and a miss applies more of them.
+The switch also halved the size at which a page is merged alone. The code does so only where groups are that full, since [a scarce memory](pending-edits.md) was not measured again.
 
 ## Wrong guesses
 

@@ -47,9 +47,11 @@ class EditBudget {
   bool approve_merge(std::size_t page_bytes, std::size_t memory) {
     if (role_ != Role::kStandby) return true;
     const std::size_t mark = merge_above();
-    busy_bytes_ = std::clamp(4 * page_bytes, kMostEvictedBytes / 2, kMostPageBytes);
-    if (page_bytes > kMostEvictedBytes) merge_above_ = std::max(mark - std::min(mark, step_), most_ / 12);
-    if (page_bytes >= kMostEvictedBytes / 2 || memory + step_ > highest_mark()) return true;
+    // Four times the usual, or twice where that is much. See journal/taking-log-in.md.
+    const std::size_t busy = std::max(std::min(4 * page_bytes, kMostPageBytes / 2), 2 * page_bytes);
+    busy_bytes_ = std::clamp(busy, kMostEvictedBytes / 2, kMostPageBytes);
+    if (page_bytes > 2 * kMostEvictedBytes) merge_above_ = std::max(mark - std::min(mark, step_), most_ / 12);
+    if (page_bytes >= kMostEvictedBytes || memory + step_ > highest_mark()) return true;
     merge_above_ = memory + step_;
     return false;
   }
