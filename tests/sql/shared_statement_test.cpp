@@ -1,5 +1,6 @@
 // The sessions of a test run on one thread, so they share whatever they can.
 #include "sql/engine_fixture.h"
+#include "sql/own_count.h"
 
 namespace tideline::sql_test {
 namespace {
@@ -171,6 +172,19 @@ TEST_F(SharedStatementTest, ItKeepsThemOnAThreadThatKnowsNoneOfItsStatements) {
     EXPECT_EQ(run(native, "SELECT * FROM parents WHERE id = 1"), "1|a");
   }).get();
   EXPECT_EQ(again(sql, "one"), "2");
+}
+
+// A session makes one with each move, for as long as it lives.
+TEST(OwnCountTest, ACopyOfACopyKeepsOnlyTheOriginal) {
+  auto text = std::make_shared<const std::string>("SELECT 1");
+  const std::weak_ptr original = text;
+  text = sql::with_own_count(text);
+  const std::weak_ptr first_copy = text;
+  text = sql::with_own_count(text);
+  EXPECT_TRUE(first_copy.expired());
+  EXPECT_EQ(text, original.lock());
+  text.reset();
+  EXPECT_TRUE(original.expired());
 }
 
 class ScarceSharedMemoryTest : public SharedStatementTest {
