@@ -113,6 +113,31 @@ def test_nodes_delete_log_that_one_holds_and_the_other_gets_it_later(new_shard, 
         eventually("expiry goes on", lambda: shard.json("backup", "expire", "--keep", 1)["removed"])
 
 
+def test_a_forced_failover_takes_what_only_the_second_has(new_shard, folder):
+    shard = new_shard().up(settings=[f"second_repo={folder / 'far'}"])
+    shard.sql(Payments.TABLE)
+    shard.await_replay()
+    shard.await_archive()
+    await_second(shard)
+    behind = max({"n2", "n3"} - {shard.primary()})
+    shard.kill(behind)
+    eventually("it is out of the sync set", lambda: behind not in shard.status()["sync_set"])
+    (shard.dir / "repo").rename(folder / "unmounted")
+    pay(shard, 1)
+    goal = shard.saved()
+    eventually("the second has the log", lambda: position(second_of(shard)["archived_lsn"]) >= goal)
+    others = {"n1", "n2", "n3"} - {behind}
+    shard.kill(*others)
+    (folder / "unmounted").rename(shard.dir / "repo")
+    shard.run("cluster", "start", behind)
+    shard.await_state(behind, "catching_up")
+    shard.run("failover", "--accept-data-loss")
+    for name in others:
+        shard.run("node", "remove", name)
+    assert shard.primary() == behind
+    assert shard.sql(COUNT) == [(1,)]
+
+
 def test_a_new_key_and_place_leave_no_moment_out(new_shard, folder):
     shard, keys = new_shard(), {name: secret(folder, name + "-key") for name in ("old", "new")}
     shard.up("--repo", folder / "old", standbys=0, settings=[f"repo_key_file={keys['old']}", *SMALL_LOG])

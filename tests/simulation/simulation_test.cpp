@@ -38,8 +38,7 @@ TEST(Simulation, KeepsThePromisesWhilePagesAreAbsent) {
 }
 
 TEST(Simulation, KeepsWhatThePolicySaysForTwoYears) {
-  const Runs runs{.count = kSanitized ? 1 : 2,
-                  .play = [] { play_years(std::chrono::days(kSanitized ? 24 : 8)); }};
+  const Runs runs{.play = [] { play_years(std::chrono::days(kSanitized ? 30 : 12)); }};
   EXPECT_EQ(expect_to_pass(runs).size(), runs.count);
 }
 

@@ -1,5 +1,6 @@
 #include "node/roles/archived_log.h"
 
+#include "base/logging.h"
 #include "node/common/time_limit.h"
 #include "repo/archive/claim.h"
 #include "repo/restore/end_witnesses.h"
@@ -9,6 +10,7 @@ namespace tideline {
 namespace {
 
 constexpr Duration kLongestRead = 1min;
+constexpr Duration kLongestReadOfSecond = 5s;
 
 // Listing the backups may take too long for a glance.
 enum class Witnesses : bool { kPulses, kAll };
@@ -64,6 +66,28 @@ Result<ArchivedLog> account_for_archive(repo::Repository* repository, const Shar
       "the archive may hold saved writes, and cannot be read: {}. Bring it back, or if it is gone for "
       "good, pass --without-repository",
       archive.error().message);
+}
+
+Result<FurthestArchive> account_for_archives(const RepositoryLink& link, const ShardRecord& record,
+                                             const History& known, Reports reports, const Losses& losses,
+                                             const std::stop_token& stop) {
+  FurthestArchive first{
+      TRY(account_for_archive(link.repository().get(), record, known, reports, losses, stop)),
+      link.repository()};
+  if (!link.second()) return first;
+  const Result<Glance> seen =
+      read_within(kLongestReadOfSecond, *link.second(), record, known, Witnesses::kPulses, stop);
+  if (!seen) {
+    report_warning("archive.unreadable", "going on without the second repository: {}", seen.error().message);
+    return first;
+  }
+  const ArchivedLog second{seen->archive.history, seen->archive.end};
+  // It may not have heard yet that its history was given up.
+  const std::uint64_t least_timeline = std::max(first.log.history.newest().number, record.last_loss());
+  const bool carries_on = second.end > first.log.end && second.history.newest().number >= least_timeline &&
+                          !predates_rollback(record, second.as_report()) &&
+                          second.history.fork_from(first.log.history) >= first.log.end;
+  return carries_on ? FurthestArchive{second, link.second()} : std::move(first);
 }
 
 std::optional<Glance> glance_at_archive(Links& links, const ShardRecord& record, const History& known,

@@ -13,6 +13,16 @@ namespace tideline {
                                                       const History& known, Reports reports,
                                                       const Losses& losses, const std::stop_token& stop);
 
+struct FurthestArchive {
+  ArchivedLog log;
+  std::shared_ptr<repo::Repository> repository;
+};
+// The same, or the second repository's if that answers and carries the first's on.
+[[nodiscard]] Result<FurthestArchive> account_for_archives(const RepositoryLink& link,
+                                                           const ShardRecord& record, const History& known,
+                                                           Reports reports, const Losses& losses,
+                                                           const std::stop_token& stop);
+
 struct Glance {
   ArchivedLog archive;
   // Why the archive may once have held more. It can then show that the nodes are behind, but not that they

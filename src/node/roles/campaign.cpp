@@ -42,7 +42,7 @@ class Fetcher {
       // A node that was rebuilt has left older log to the archive.
       const Log& log = storage_.log();
       if (links_.repo.repository() && std::min(log.end(), log.history().fork_from(best.history)) < best.start)
-        fetched = fetch_from_archive(best, best.start, stop);
+        fetched = fetch_from_archive(links_.repo.repository(), best, best.start, stop);
       if (fetched)
         fetched = fetch_log(best, tip_of(claim, best).end, *links_.peers->log_of(*owner, stop),
                             Reads::kEndByThemselves, stop);
@@ -91,21 +91,21 @@ class Fetcher {
                               const std::stop_token& stop) {
     TRY(storage_.await_flush(patience_for(claim, links_.config.failover_timeout)));
     const std::array own{standing_.report()};
-    const ArchivedLog archive =
-        TRY(account_for_archive(links_.repo.repository().get(), record, own[0].history, own, losses, stop));
+    const auto [archive, repository] =
+        TRY(account_for_archives(links_.repo, record, own[0].history, own, losses, stop));
     if (!archive.is_ahead_of(claim, own)) return {};
     if (archive.history.newest().number >= claim.claimed.number)
       return fail(ErrorCode::kConflict, "timeline {} was archived meanwhile",
                   archive.history.newest().number);
-    return fetch_from_archive(archive.as_report(), archive.end, stop);
+    return fetch_from_archive(repository, archive.as_report(), archive.end, stop);
   }
 
  private:
   enum class Reads : std::uint8_t { kEndByThemselves, kMayHang };
 
-  Result<> fetch_from_archive(const NodeReport& best, Lsn end, const std::stop_token& stop) {
-    return fetch_log(best, end, *repo::read_archive(links_.repo.repository(), best.history, stop),
-                     Reads::kMayHang, stop);
+  Result<> fetch_from_archive(const std::shared_ptr<repo::Repository>& repository, const NodeReport& best,
+                              Lsn end, const std::stop_token& stop) {
+    return fetch_log(best, end, *repo::read_archive(repository, best.history, stop), Reads::kMayHang, stop);
   }
 
   // Makes this node's log that of `best` up to `end`.
@@ -221,8 +221,9 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
     TRY(check_against_members(record, probed));
     // Read here as well, so that a refusal changes nothing, and the claim is later than all that is archived.
     const ArchivedLog archive =
-        TRY(account_for_archive(links.repo.repository().get(), record, best_log(record, probed, {}).history,
-                                probed, losses, standing.stopping()));
+        TRY(account_for_archives(links.repo, record, best_log(record, probed, {}).history, probed, losses,
+                                 standing.stopping()))
+            .log;
     TRY(check_could_take(archive, record, probed, links.config.name));
     known.push_back(archive.as_report());
     if (!losses.repository) TRY(check_keeps_rollback(record, probed, archive));
