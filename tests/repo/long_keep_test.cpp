@@ -80,6 +80,13 @@ TEST_F(LongKeep, TheLossOfItsOwnLogIsNoticed) {
   EXPECT_THAT(problems(), ElementsAre(HasSubstr("gap")));
 }
 
+TEST_F(LongKeep, ABrokenBackupIsRefused) {
+  must(shard.repository->remove(keys_in(shard.root(), "backups/a/pages/").front(), {}));
+  EXPECT_THAT(keep_backup(*shard.repository, "b", {}).error().message, HasSubstr("missing"));
+  EXPECT_FALSE(keep_backup(*shard.repository, "../c", {}));
+  EXPECT_THAT(keys_in(shard.root(), "kept/"), IsEmpty());
+}
+
 TEST_F(LongKeep, LogKeepCutsTheLogAndLeavesTheBackups) {
   Keep keep(3);
   keep.log = {.span = 24h};

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "repo/backup/manifest.h"
 #include "repo/fixture.h"
 #include "repo/minio.h"
 #include "repo/upkeep/expire.h"
@@ -98,6 +99,16 @@ TEST_F(TwoRepositories, ACopyThatIsCutShortIsNoBackupAndIsCarriedOn) {
   const ArmedFault no_more_pieces = failing("copy.object");
   must(catch_up());
   EXPECT_TRUE(second_restores("a"));
+}
+
+TEST_F(TwoRepositories, ABackupThatWasJustStartingIsNotForgotten) {
+  add_second();
+  CHECK(archiver->drain(kNever));
+  Mirror mirror(first, second, shard.primary->log->history());
+  must(first->put("backups/a/" + LeaseName{wall_now(), wall_now()}.to_string(), {}, {}));
+  must(mirror.catch_up({}, {}));
+  take(shard, "a");
+  EXPECT_TRUE(eventually([&] { return mirror.catch_up({}, {}) && in_second().size() == 1; }));
 }
 
 TEST_F(TwoRepositories, ADamagedBackupIsNotCopiedAndHoldsUpNoOther) {

@@ -26,7 +26,10 @@ int main(int count, char** arguments) {
   program
       .add_option_function<int>(
           "--years",
-          [&](int days) { runs.play = [days] { simulation::play_years(std::chrono::days(days)); }; },
+          [&](int days) {
+            runs.length = 30 / days;
+            runs.play = [days] { simulation::play_years(std::chrono::days(days)); };
+          },
           "Two years of a schedule, with so many days between backups")
       ->check(CLI::Range(1, 30));
   CLI11_PARSE(program, count, arguments);

@@ -29,7 +29,7 @@ struct Child {
   prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);  // Most buffers are barely touched.
   mallopt(M_TOP_PAD, 64 * kMiB);
   mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
-  const rlimit endless_loop{kProcessorSeconds, kProcessorSeconds};
+  const rlimit endless_loop{kProcessorSeconds * runs.length, kProcessorSeconds * runs.length};
   setrlimit(RLIMIT_CPU, &endless_loop);
   set_stage(self.seed, runs.tell_story, [self](const Verdict& verdict) {
     nlohmann::json(verdict)

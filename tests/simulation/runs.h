@@ -20,7 +20,8 @@ struct Runs {
   std::uint64_t count = 1;
   std::size_t jobs = 1;
   bool tell_story = false;
-  bool twice = false;  // A seed must then take the same course, with its memory laid out differently.
+  bool twice = false;        // A seed must then take the same course, with its memory laid out differently.
+  std::uint64_t length = 1;  // In usual runs, for telling an endless loop.
   std::function<void()> play = play_scenario;
 
   // Until `hear` gives false.

@@ -17,6 +17,7 @@ Result<BackupInfo> keep_backup(Repository& repository, const std::string& id, co
     return fail(ErrorCode::kNotFound, "{} has no complete backup {}; see `backup list`", repository.url(),
                 id);
   }
+  if (!backup->may_be_cold) TRY(whole_chain(repository, id, stop));
   TRY(store_mark(repository, KeptMark::kByHand, *backup, stop));
   for (const BackupInfo* link : listed_chain(*backup, backups)) {
     const BackupFolder folder(repository, link->id, stop);

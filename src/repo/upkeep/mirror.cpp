@@ -71,7 +71,9 @@ class Round {
     }
     if (const Lsn place = std::min(needed, reached); place != (pin ? pin->from : from))
       TRY(move_pin_for_other(source_, place, target_->url(), stop_));
-    return needed == Lsn::max();
+    // One that is just starting has no position yet.
+    const auto has_ended = [](const BackupInfo& backup) { return backup.ended_at.has_value(); };
+    return needed == Lsn::max() && std::ranges::all_of(backups_, has_ended);
   }
 
   [[nodiscard]] const Result<>& trouble() const { return trouble_; }
