@@ -109,3 +109,27 @@ def test_a_partitions_rows_bring_the_cascades_of_its_table(new_shard):
     found = shard.json("salvage", "early", "--to-lsn", position)
     assert [table["table"] for table in found["tables"]] == ["early", "notes"]
     assert found["not_searched"] == ["tags"]
+
+
+def test_a_truncation_loses_unlinked_rows_too_and_those_whose_key_is_taken(new_shard):
+    shard = new_shard("shard").up(standbys=0, settings=["history_window=1h"])
+    eventually("the window opens", lambda: shard.status()["history"])
+    shard.sql("""CREATE TABLE accounts (id serial PRIMARY KEY, t text);
+        CREATE TABLE cards (id int PRIMARY KEY, account int REFERENCES accounts) PARTITION BY RANGE (id);
+        CREATE TABLE early PARTITION OF cards FOR VALUES FROM (0) TO (10);
+        CREATE TABLE holds (id int PRIMARY KEY, card int REFERENCES cards);
+        CREATE TABLE notes (id int PRIMARY KEY, hold int REFERENCES holds);
+        INSERT INTO accounts (t) VALUES ('a'), ('b');
+        INSERT INTO cards VALUES (1, 1), (2, 2), (3, NULL); INSERT INTO notes VALUES (1, NULL)""")
+    [(position,)] = shard.sql("SELECT pg_current_wal_lsn()::text")
+    shard.sql("TRUNCATE accounts RESTART IDENTITY CASCADE; INSERT INTO accounts (t) VALUES ('new')")
+
+    found = shard.json("salvage", "accounts", "--to-lsn", position)["tables"]
+    assert [(table["table"], table["rows"]) for table in found] == [
+        ("accounts", 2),
+        ("cards", 3),
+        ("notes", 1),
+    ]
+    assert [table["keys_in_use"] for table in found] == [1, 0, 0]
+    shard.sql("UPDATE accounts SET id = 3;" + "".join(table["put_back"] for table in found))
+    assert shard.sql("SELECT t FROM accounts ORDER BY id") == [("a",), ("b",), ("new",)]

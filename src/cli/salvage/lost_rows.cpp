@@ -14,6 +14,7 @@ namespace tideline::cli {
 namespace {
 
 constexpr std::size_t kKeysAtOnce = 5000;
+constexpr std::string_view kRowDigest = "md5(row_to_json(t.*)::text)";
 
 std::string names_of(const std::vector<PastTable::Column>& columns, std::string_view between = ", ") {
   return fmt::format("{}", fmt::join(columns | std::views::transform(&PastTable::Column::name), between));
@@ -53,13 +54,16 @@ class LostRows {
 
   Result<Salvage> search(const std::string& oid, const std::string& condition) {
     Place& first = *TRY(place_of(oid));
-    const std::string rows = fmt::format("{} t WHERE ({}\n)", first.table.name, condition);
+    const std::string rows =
+        fmt::format("{} t WHERE ({}\n)", first.table.name, condition.empty() ? "true" : condition);
+    if (condition.empty()) TRY(suspect_emptied_with(first));
     if (first.table.key.empty()) {
       TRY(take_all(first, rows));
     } else {
       pending_.push_back({&first, rows});
     }
     while (!pending_.empty()) TRY(step());
+    for (Place& place : std::views::values(places_)) TRY(count_keys_in_use(place));
 
     Salvage found{.keyless = {keyless_.begin(), keyless_.end()}};
     list_parents_first(first, found.tables);
@@ -79,6 +83,7 @@ class LostRows {
   struct Place {
     PastTable table;
     std::string name_now;  // Empty if it was dropped.
+    bool emptied = false;  // Truncated or dropped since; a rewrite looks the same.
     SalvagedTable lost;
     SalvagedTable unlinked;
     std::vector<Link> broken_links;
@@ -102,7 +107,46 @@ class LostRows {
     place.name_now = TRY(present_.run(
         fmt::format("SELECT coalesce(to_regclass({}), (SELECT oid::regclass FROM pg_class WHERE oid = {}))",
                     sql_literal(place.table.name), oid)))[0][0];
+    place.emptied =
+        TRY(present_.run(fmt::format(
+                "SELECT 1 FROM pg_class WHERE relkind = 'r' AND relfilenode = ANY ('{{{}}}') LIMIT 1",
+                place.table.files)))
+            .empty();
     return &place;
+  }
+
+  // TRUNCATE cascades to whole tables, and so also to rows that referred to nothing.
+  Result<> suspect_emptied_with(Place& first) {
+    std::vector<Place*> emptied{&first};
+    for (std::size_t next = 0; first.emptied && next < emptied.size(); ++next) {
+      for (const PastTable::Referrer& key : emptied[next]->table.referrers) {
+        Place* const place = TRY(place_of(key.table));
+        if (!place->emptied || std::ranges::count(emptied, place) > 0) continue;
+        emptied.push_back(place);
+        const std::string rows = place->table.name + " t";
+        if (place->table.key.empty()) {
+          TRY(note_keyless(*place, rows));
+        } else {
+          pending_.push_back({place, rows});
+        }
+      }
+    }
+    return {};
+  }
+
+  Result<> note_keyless(const Place& place, const std::string& rows) {
+    if (!keyless_.contains(place.table.name) && !TRY(past_.run("SELECT 1 FROM " + rows + " LIMIT 1")).empty())
+      keyless_.insert(place.table.name);
+    return {};
+  }
+
+  Result<> count_keys_in_use(Place& place) {
+    if (!place.emptied || place.name_now.empty() || place.table.key.empty() || place.lost.rows == 0)
+      return {};
+    place.lost.keys_in_use = std::stoull(
+        TRY(present_.run(fmt::format("SELECT count(*) FROM {} s JOIN {} t USING ({})", place.lost.stored_in,
+                                     place.name_now, names_of(place.table.key))))[0][0]);
+    return {};
   }
 
   Result<> take_all(Place& place, const std::string& rows) {
@@ -122,17 +166,22 @@ class LostRows {
     const std::optional<Link> link = suspects.link;
     const std::string cursor = fmt::format("suspects{}", pending_.size());
     if (!std::exchange(suspects.has_cursor, true)) {
-      TRY(past_.run(fmt::format("DECLARE {} CURSOR FOR SELECT t.{} FROM {}", cursor,
-                                names_of(place.table.key, ", t."), suspects.from)));
+      TRY(past_.run(fmt::format("DECLARE {} CURSOR FOR SELECT t.{}{} FROM {}", cursor,
+                                names_of(place.table.key, ", t."),
+                                place.emptied ? fmt::format(", {}", kRowDigest) : "", suspects.from)));
     }
-    const TextRows keys = TRY(past_.run(fmt::format("FETCH {} FROM {}", kKeysAtOnce, cursor)));
+    TextRows keys = TRY(past_.run(fmt::format("FETCH {} FROM {}", kKeysAtOnce, cursor)));
     if (keys.size() < kKeysAtOnce) {
       TRY(past_.run("CLOSE " + cursor));
       pending_.pop_back();
     }
     progress_.show("Copying lost rows", past_.bytes_copied(), 0);
 
-    const TextRows gone = TRY(absent_from(place.name_now, place, keys));
+    // In a table that was emptied, as with RESTART IDENTITY, an old key may be a new row's.
+    TextRows gone = TRY(absent_from(place.name_now, place, keys));
+    for (TextRows* rows : {&keys, &gone}) {
+      for (TextRow& key : *rows) key.resize(place.table.key.size());
+    }
     if (link && gone.size() < keys.size()) {
       const std::set<TextRow> not_there(gone.begin(), gone.end());
       TextRows there = keys;
@@ -143,11 +192,15 @@ class LostRows {
     return suspect_referrers(place, TRY(store_new(place, place.lost, gone)));
   }
 
+  // If a digest follows each key, a row must have that too.
   Result<TextRows> absent_from(const std::string& table_now, const Place& place, const TextRows& keys) {
     if (table_now.empty() || keys.empty()) return keys;
     const auto& key = place.table.key;
+    const std::size_t width = keys.front().size();
+    std::string matches = has_listed_key("t", key);
+    if (width > key.size()) matches += fmt::format(" AND {} = k.k{}", kRowDigest, key.size());
     return present_.run(fmt::format("SELECT * FROM {} WHERE (SELECT 1 FROM {} t WHERE {} LIMIT 1) IS NULL",
-                                    listed(keys, key.size()), table_now, has_listed_key("t", key)));
+                                    listed(keys, width), table_now, matches));
   }
 
   static std::string rows_of(const PastTable& table, std::string_view alias, const TextRows& keys) {
@@ -196,19 +249,19 @@ class LostRows {
         // A chain within one table comes last, or each of its links would leave the others waiting.
         pending_.insert(&place == &parent ? pending_.begin() + first_new : pending_.end(),
                         {&place, from, Link{&key, &parent}});
-      } else if (!keyless_.contains(place.table.name) &&
-                 !TRY(past_.run("SELECT 1 FROM " + from + " LIMIT 1")).empty()) {
-        keyless_.insert(place.table.name);
+      } else {
+        TRY(note_keyless(place, from));
       }
     }
     return {};
   }
 
   void list_parents_first(Place& place, std::vector<SalvagedTable>& tables) {
-    if (std::exchange(place.listed, true) || place.lost.rows == 0) return;
+    if (std::exchange(place.listed, true)) return;
     for (const PastTable::Referrer& referrer : place.table.referrers) {
       if (places_.contains(referrer.table)) list_parents_first(places_.at(referrer.table), tables);
     }
+    if (place.lost.rows == 0) return;
     std::vector<PastTable::Column> columns = place.table.columns;
     std::erase_if(columns, [](const PastTable::Column& column) { return column.generated; });
     place.lost.put_back = fmt::format("INSERT INTO {0} ({1}) OVERRIDING SYSTEM VALUE SELECT {1} FROM {2};",
@@ -256,7 +309,7 @@ Result<Salvage> copy_lost_rows(SqlConnection& past, SqlConnection& present, cons
   if (oid.empty()) return fail(ErrorCode::kNotFound, "there was no table {} at that moment", search.table);
   const std::string schema = TRY(present.run("SELECT quote_ident(" + sql_literal(search.schema) + ')'))[0][0];
   TRY(present.run("CREATE SCHEMA " + schema));
-  return LostRows(past, present, schema).search(oid, search.condition.empty() ? "true" : search.condition);
+  return LostRows(past, present, schema).search(oid, search.condition);
 }
 
 }  // namespace tideline::cli

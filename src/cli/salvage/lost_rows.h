@@ -15,8 +15,9 @@ struct SalvagedTable {
   std::string name;
   std::string stored_in;
   std::uint64_t rows = 0;
-  bool unlinked = false;  // They still exist, but referred to a lost row.
-  std::string put_back;   // A statement.
+  std::uint64_t keys_in_use = 0;  // By other rows, of today.
+  bool unlinked = false;          // They still exist, but referred to a lost row.
+  std::string put_back;           // A statement.
 };
 
 struct Salvage {
@@ -24,7 +25,8 @@ struct Salvage {
   std::vector<std::string> keyless;   // Tables that referred to lost rows, and could not be searched.
 };
 
-// A row is lost if its primary key is gone. The search follows foreign keys to the rows that referred to it.
+// A row is lost if its primary key is gone, or if its table was emptied and another row has that key.
+// The search follows foreign keys to the rows that referred to it.
 // Both sessions must be in a transaction, which stays open.
 [[nodiscard]] Result<Salvage> copy_lost_rows(SqlConnection& past, SqlConnection& present,
                                              const LossSearch& search);

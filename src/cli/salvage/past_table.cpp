@@ -42,8 +42,11 @@ Result<PastTable> PastTable::read(SqlConnection& past, const std::string& oid) {
       read_columns(past, fmt::format(R"(JOIN pg_constraint ON conrelid = attrelid AND attnum = ANY (conkey)
                            WHERE attrelid = {} AND contype = 'p' ORDER BY array_position(conkey, attnum))",
                                      oid)));
-  const std::string holders =
-      oid + TRY(kin_of(past, oid, "inhparent", "inhrelid")) + TRY(kin_of(past, oid, "inhrelid", "inhparent"));
+  const std::string parts = oid + TRY(kin_of(past, oid, "inhrelid", "inhparent"));
+  table.files = TRY(past.run(fmt::format(
+      "SELECT string_agg(relfilenode::text, ',') FROM pg_class WHERE relkind = 'r' AND oid IN ({})",
+      parts)))[0][0];
+  const std::string holders = parts + TRY(kin_of(past, oid, "inhparent", "inhrelid"));
   const TextRows links = TRY(past.run(fmt::format(
       R"(SELECT place, conrelid, quote_ident(own.attname), quote_ident(referred.attname),
            coalesce((SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef

@@ -26,6 +26,7 @@ struct PastTable {
   std::vector<Column> columns;
   std::vector<Column> key;  // The primary one, if any.
   std::vector<Referrer> referrers;
+  std::string files;  // A list of its relfilenode, or those of its partitions.
 };
 
 }  // namespace tideline::cli

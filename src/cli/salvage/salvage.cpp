@@ -58,6 +58,7 @@ void print_for_programs(const Salvage& found, bool from_copy) {
     tables.push_back({{"table", table.name},
                       {"stored_in", table.stored_in},
                       {"rows", table.rows},
+                      {"keys_in_use", table.keys_in_use},
                       {"kind", table.unlinked ? "unlinked" : "lost"},
                       {"put_back", table.put_back}});
   }
@@ -78,6 +79,13 @@ void print_for_people(const Salvage& found) {
   fmt::print(
       "{}\nLook them over. Then put them back, which fires the tables' triggers:\n\n  BEGIN;\n{}  COMMIT;\n",
       listing.to_string(), statements);
+  for (const SalvagedTable& table : found.tables) {
+    if (table.keys_in_use == 0) continue;
+    fmt::print(
+        "\n! {} was truncated, made again or rewritten, and {} of its lost keys now have other contents. "
+        "Its INSERT fails until you settle those; see docs/undo.md.\n",
+        printable(table.name), table.keys_in_use);
+  }
   for (const std::string& table : found.keyless)
     fmt::print("\n! {} referred to lost rows too, but has no primary key, and was not searched.\n",
                printable(table));

@@ -47,7 +47,7 @@ Result<SqlConnection> SqlConnection::open(const std::string& conninfo) {
   if (PQstatus(opened.connection_.get()) != CONNECTION_OK) return broken(opened.connection_.get());
   TRY(opened.run(R"(SET tideline.as_of = ''; SET search_path = public; SET extra_float_digits = 1;
       SET statement_timeout = 0; SET transaction_timeout = 0; SET idle_session_timeout = 0;
-      SET idle_in_transaction_session_timeout = 0)"));
+      SET idle_in_transaction_session_timeout = 0; SET TimeZone = 'UTC')"));
   return opened;
 }
 

@@ -48,6 +48,13 @@ bool is_inherited(const ListedConstraint* r, const Reader& reader) {
   return (r->check != nullptr ? r->check->inherited_from : parent_constraint(r, reader)) != 0;
 }
 
+// As in PostgreSQL, it changes when a table is truncated or rewritten.
+Oid file_number_of(Relation r) {
+  if (kind_of(r) == 'r') return serial_of(r->table->tree);
+  if (kind_of(r) == 'i') return serial_of(r->index->tree);
+  return r->kind == 'S' ? r->oid : 0;
+}
+
 SystemView pg_class() {
   return ViewBuilder<Relation>(kPgClassOid, "pg_class", relations_of_kind<'r', 'i', 'S', 'v', 'c'>)
       .column("oid", kOid, &ListedRelation::oid)
@@ -60,6 +67,7 @@ SystemView pg_class() {
                 if (r->index != nullptr && r->index->inverted) return kGinMethodOid;
                 return r->kind == 'i' ? kBtreeMethodOid : (kind_of(r) == 'r' ? kHeapMethodOid : 0);
               })
+      .column("relfilenode", kOid, file_number_of)
       .column("relhasindex", kBool, has_indexes)
       .column("relhastriggers", kBool, has_triggers)
       .column("relhasrules", kBool, [](Relation r) { return r->kind == 'v'; })
