@@ -144,6 +144,7 @@ class RunningNode final : public Node {
   void reload(const Config& config) override {
     links_.records.set_etcd_password(config.etcd_password.value);
     links_.repo.reload(config);
+    storage_.origin().reload(config);
     repository_watch_.reload(config);
     self_check_.note_certificates(config);
     links_.settings.reload(config);

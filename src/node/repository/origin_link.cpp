@@ -5,6 +5,7 @@
 #include "repo/restore/past_pages.h"
 #include "repo/restore/pin.h"
 #include "repo/restore/reader_lease.h"
+#include "repo/store/s3_credentials.h"
 
 namespace tideline {
 namespace {
@@ -13,8 +14,9 @@ constexpr std::uint64_t kCacheBytesForThread = 64 * kMiB;
 constexpr std::size_t kFewestThreads = 4;
 constexpr std::size_t kMostThreads = 16;
 
-// This may be another machine than the restore's. Where it lacks a file, the node's own setting stands in.
-repo::RepositoryOptions options_for(const repo::OriginPlace& place, Config config) {
+}  // namespace
+
+repo::RepositoryOptions origin_options(const repo::OriginPlace& place, Config config) {
   config.repo = place.url;
   config.repo_key = place.encrypted ? Secret::read(place.key_file).value_or(config.repo_key) : Secret();
   if (!place.s3_endpoint.empty()) config.s3_endpoint = place.s3_endpoint;
@@ -22,7 +24,11 @@ repo::RepositoryOptions options_for(const repo::OriginPlace& place, Config confi
   config.s3_addressing = place.s3_addressing;
   if (examine(place.s3_ca_file)) config.s3_ca_file = place.s3_ca_file;
   const Result<Secret> secret_key = Secret::read(place.s3_secret_key_file);
-  if (secret_key || examine(place.s3_credentials_file)) {
+  // The node's own secret goes with its own access key, which may have changed since the restore.
+  if (secret_key &&
+      (secret_key->file == config.s3_secret_key.file || secret_key->value == config.s3_secret_key.value)) {
+    config.s3_secret_key = *secret_key;
+  } else if (secret_key || examine(place.s3_credentials_file)) {
     config.s3_access_key = place.s3_access_key;
     config.s3_secret_key = secret_key.value_or(Secret());
     config.s3_credentials_file = place.s3_credentials_file;
@@ -33,8 +39,6 @@ repo::RepositoryOptions options_for(const repo::OriginPlace& place, Config confi
   return options;
 }
 
-}  // namespace
-
 struct OriginLink::Opened {
   repo::OriginAddress address;
   std::shared_ptr<repo::Repository> repository;
@@ -44,17 +48,21 @@ struct OriginLink::Opened {
   // Without the last two, and so without a request.
   static Result<Opened> of(const Origin& origin, const Config& config) {
     Opened opened{TRY(repo::OriginAddress::decode(origin.address))};
-    opened.repository = TRY(repo::Repository::open(options_for(opened.address.place, config)));
+    opened.repository = TRY(repo::Repository::open(origin_options(opened.address.place, config)));
     return opened;
   }
 };
 
 repo::OriginPlace origin_place(const Config& config) {
+  // The node will not have this command's environment.
+  const auto or_variable = [](const std::string& setting, const char* name) {
+    return setting.empty() ? repo::from_environment(name) : setting;
+  };
   return {.url = config.repo,
           .encrypted = !config.repo_key.value.empty(),
           .key_file = config.repo_key.file,
-          .s3_endpoint = config.s3_endpoint,
-          .s3_region = config.s3_region,
+          .s3_endpoint = or_variable(config.s3_endpoint, "AWS_ENDPOINT_URL"),
+          .s3_region = or_variable(config.s3_region, "AWS_REGION"),
           .s3_addressing = config.s3_addressing,
           .s3_ca_file = config.s3_ca_file,
           .s3_access_key = config.s3_access_key,
@@ -64,7 +72,7 @@ repo::OriginPlace origin_place(const Config& config) {
 
 Result<std::shared_ptr<OriginLink::Opened>> OriginLink::connect(const std::stop_token& stop) const {
   const Origin origin = control_.state().origin.value_or(Origin());
-  auto opened = std::make_shared<Opened>(TRY(Opened::of(origin, config_)));
+  auto opened = std::make_shared<Opened>(TRY(Opened::of(origin, latest_config())));
   const repo::PastMoment& moment = opened->address.moment;
   if (origin.read_only)
     opened->lease = TRY(repo::ReaderLease::take(opened->repository, moment.needs_from, stop));
@@ -90,6 +98,19 @@ Result<std::shared_ptr<OriginLink::Opened>> OriginLink::open(const std::stop_tok
   return connected;
 }
 
+Config OriginLink::latest_config() const {
+  const MutexLock lock(mutex_);
+  return reloaded_.value_or(config_);
+}
+
+void OriginLink::reload(const Config& from_file) {
+  MutexLock lock(mutex_);
+  reloaded_ = from_file;
+  const std::shared_ptr<Opened> opened = opened_;
+  lock.unlock();
+  if (opened) opened->repository->reload(origin_options(opened->address.place, from_file));
+}
+
 void OriginLink::close() {
   std::shared_ptr<Opened> closing;  // Not under the mutex, as that takes time.
   const MutexLock lock(mutex_);
@@ -107,7 +128,8 @@ Result<> OriginLink::use(std::string OriginLink::* trouble, const std::stop_toke
   Result<> outcome = opened ? work(**opened) : fail(opened.error());
   if (stop.stop_requested()) return outcome;
   // Its credentials may have been replaced.
-  if (opened && !outcome) (*opened)->repository->reload(options_for((*opened)->address.place, config_));
+  if (opened && !outcome)
+    (*opened)->repository->reload(origin_options((*opened)->address.place, latest_config()));
   note(trouble, outcome);
   return outcome;
 }
@@ -136,13 +158,13 @@ std::string OriginLink::trouble() const {
 }
 
 Result<> OriginLink::check(const Origin& origin, const std::stop_token& stop) const {
-  const Opened opened = TRY(Opened::of(origin, config_));
+  const Opened opened = TRY(Opened::of(origin, latest_config()));
   TRY(opened.repository->connect(stop));
   return opened.address.moment.require_backups(*opened.repository, stop);
 }
 
 Result<> OriginLink::release_pin(const Origin& origin, const std::stop_token& stop) const {
-  const Opened opened = TRY(Opened::of(origin, config_));
+  const Opened opened = TRY(Opened::of(origin, latest_config()));
   TRY(repo::release_pin(*opened.repository, opened.address.pin, stop));
   return {};
 }

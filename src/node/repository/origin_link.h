@@ -9,11 +9,15 @@ namespace tideline {
 
 // The repository of `config`, as a folder that is restored from it remembers it.
 [[nodiscard]] repo::OriginPlace origin_place(const Config& config);
+// This may be another machine than the restore's. Where it lacks a file, the node's own setting stands in.
+[[nodiscard]] repo::RepositoryOptions origin_options(const repo::OriginPlace& place, Config config);
 
 // The repository that this node's absent pages come from. It is opened when first needed. Thread-safe.
 class OriginLink final : public PageOrigin {
  public:
   OriginLink(const Config& config, const Control& control) : config_(config), control_(control) {}
+
+  void reload(const Config& from_file);  // For its credentials.
 
   Result<> read(std::span<const PageId> pages, ByteSpan into, const std::stop_token& stop) override;
   Result<> fill(const Fill& fill, const std::stop_token& stop) override;
@@ -38,9 +42,12 @@ class OriginLink final : public PageOrigin {
                const std::function<Result<>(Opened&)>& work);
   void note(std::string OriginLink::* trouble, const Result<>& outcome);
 
+  [[nodiscard]] Config latest_config() const;
+
   const Config& config_;
   const Control& control_;
   mutable Mutex mutex_;
+  std::optional<Config> reloaded_ GUARDED_BY(mutex_);
   CondVar opening_ended_;
   bool opening_ GUARDED_BY(mutex_) = false;
   std::shared_ptr<Opened> opened_ GUARDED_BY(mutex_);
