@@ -106,3 +106,25 @@ def test_a_single_node_waits_while_it_cannot_keep_its_position(lone_node, run_di
 
 def test_a_shard_with_standbys_keeps_no_position(shard, run_dir):
     eventually("the first primary's is gone", lambda: not list(run_dir.iterdir()))
+
+
+def test_a_restored_node_leads_after_a_crash_before_its_first_log_was_archived(
+    lone_node, new_shard, monkeypatch
+):
+    lone_node.sql("CREATE TABLE payments (id int)")
+    lone_node.run("backup", "create")
+    lone_node.down()
+    monkeypatch.setenv("TIDELINE_FAULTS", "archive.before_chunk=fail")
+    restored = new_shard("restored").up("--from-repo", lone_node.dir / "repo", standbys=0)
+    monkeypatch.delenv("TIDELINE_FAULTS")
+    restored.sql("INSERT INTO payments VALUES (1)")
+    repo = restored.dir / "repo"
+    eventually("its archiver has begun", lambda: list(repo.glob("log/*/history")))
+    earlier = set(repo.glob("pulses/*"))
+    eventually("it leaves another pulse", lambda: set(repo.glob("pulses/*")) - earlier)
+    restored.kill("n1")
+    restored.await_state("n1", "down")
+    restored.run("cluster", "stop", "n1")
+
+    assert start_and_await_decision(restored, "older copy") == "n1"
+    assert restored.sql(PAID) == [(1,)]

@@ -58,6 +58,8 @@ class StreamArchiver final : public Archiver {
       status.delay =
           now() - (uploads_.empty() ? uncut_since_.value_or(now()) : uploads_.begin()->second.since);
     }
+    // A restored shard's log begins at its target, which no pulse may claim of an archive that is empty.
+    if (!found_log_ && log_bytes_ == 0) status.archived = Lsn();
     return status;
   }
 
@@ -160,6 +162,7 @@ class StreamArchiver final : public Archiver {
     TRY(require_admitted(*repository_, history_, stop));
     ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, history_, stop));
     const Lsn end = TRY(archive.end());
+    found_log_ = end != Lsn();
     finder_.emplace(history_, TRY(archive.time_before(end)));
     next_ = batch_ = TRY(source_.start_after(end, stop));
     if (end != Lsn() && end < next_) report_gap(end);
@@ -296,6 +299,7 @@ class StreamArchiver final : public Archiver {
   const std::shared_ptr<Leftover> leftover_;
   const std::shared_ptr<ArchiveFollower> follower_;
   Watermark archived_;
+  std::atomic<bool> found_log_ = false;            // In the repository, at the start.
   Watermark marked_;                               // By an end marker.
   std::atomic<std::uint64_t> hidden_markers_ = 0;  // Outdated in this stream, but kept by the bucket.
 
