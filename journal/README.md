@@ -31,6 +31,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [The way back](way-back.md) | To take log at once, and weigh a catch-up by pages meanwhile |
 | [A rejoin's intake](rejoin-intake.md) | Where a rejoin's time goes, three changes to it, and why it still reads all page versions |
 | [A rejoin's pipeline](rejoin-pipeline.md) | What holds a rejoin back once receipts stay in the log |
+| [Taking log in](taking-log-in.md) | Patch files read in waves, and fewer copies on a standby |
 | [Resuming a resync](resuming-a-resync.md) | A mark in the control file, and no empty pages on the link |
 | [Catching up on a saturated disk](catching-up-under-overload.md) | What share of the disk a returning node gets |
 | [Comparing pages](compare.md) | How to compare nodes that are never at one position |
@@ -58,6 +59,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Collecting kept log](collecting-kept-log.md) | How to find and free such records without a table of them |
 | [Packed pages](packed-pages.md) | Compressed copies beneath the frames, with a share that follows the load |
 | [One disk at peak](disk-at-peak.md) | Where its time goes, and why a backup of replaced values is slow |
+| [Large values in order](values-in-order.md) | Page numbers that follow the log; who holds the disk rig's memory |
 | [Stalls](stalls.md) | To free old log slowly |
 | [Disk space](disk-space.md) | What a full disk refuses, and holes for free pages |
 
@@ -97,7 +99,8 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Below SQL](engine-processor-time.md) | Descents side by side, and fewer wake-ups; how to measure small gains |
 | [A guided build](profile-guided-build.md) | A profile for the package; no huge pages, and no link-time optimization |
 | [The convoy on busy rows](row-convoy.md) | To leave row queues alone: there is no convoy with 64 clients, and no bounded waking gained |
-| [Workers and cores](workers-and-cores.md) | Against pinning; fewer workers gain only on a shared machine |
+| [Workers and cores](workers-and-cores.md) | To gather sessions on few workers; against pinning and the kernel's knobs |
+| [What workers share](shared-between-workers.md) | The primary's profile on 32 cores, and each shared line's cost |
 | [Transfers on a tmpfs](copies-on-tmpfs.md) | To copy on the calling thread |
 | [Other schemas](other-ledgers.md) | Which costs the drill's workloads hid |
 
@@ -114,6 +117,8 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Frames and runs](frames-and-runs.md) | Any page of any moment by ranged reads, and no light backups |
 | [Absent pages](absent-pages.md) | How a node serves before it has its pages |
 | [Reading the past](reading-the-past.md) | How a moment is found among old versions, what a window costs, and how rows are salvaged |
+| [A second repository](second-repository.md) | An archiver for each, a copier for backups, and pins |
+| [Backups that outlive the log](backups-that-outlive-the-log.md) | That their own log stays in the archive |
 | [A restore without barriers](restore-without-barriers.md) | One pool of threads; resuming; reusing a folder; short chains |
 
 ## Operating

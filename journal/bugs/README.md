@@ -73,6 +73,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Calls with effects ran too often in joins and subqueries](effects-ran-for-each-joined-row.md)
 - [Elections looped beside a resyncing partner, slow syncs or a slow archive](elections-looped-beside-slow-work.md)
 - [Three elections never ended, though all that was saved was at hand](elections-that-had-all-they-needed.md)
+- [A pulse claimed log of an empty archive](empty-archive-was-claimed.md)
 - [Two empty members of etcd waited for each other](empty-etcd-waited-for-its-newcomer.md)
 - [An older disk took etcd back to an empty sync set, and writes were passed over](empty-sync-set-needed-no-notice.md)
 - [A standby whose certificate had ended stayed synchronous](ended-certificate-saved-writes.md)
@@ -177,6 +178,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An S3 credentials file could be open to all](open-credentials-file.md)
 - [Three limits of storage that stay open](open-limits-of-storage.md)
 - [Bugs found through the commands](operations.md)
+- [A node that fills could not reach its origin](origin-was-out-of-reach.md)
 - [An outvoted member of etcd answered with a record of its own](outvoted-member-of-etcd.md)
 - [An overtaken read of a sequence gave 42704](overtaken-sequence-read.md)
 - [At REPEATABLE READ, DDL on a domain led to XX000](own-ddl-mixed-catalogs.md)
@@ -237,6 +239,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A node that ran as root did not start while the repository hung](root-waited-for-the-repository.md)
 - [A row's values landed in other fields when its table was altered during a call](row-shape-during-a-call.md)
 - [Safeguards of the repository turned themselves off](safeguards-that-turned-themselves-off.md)
+- [Salvage missed rows that a TRUNCATE took](salvage-missed-truncated-rows.md)
 - [A scan waited for a thread for ever](scan-waited-for-a-thread.md)
 - [Damage that a scheduled verification met did not hold expiry back](scheduled-verification-named-no-object.md)
 - [Changed tests, read by someone who had not changed them](second-reading-of-changed-tests.md)
@@ -311,6 +314,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Waiters for a shared row went round and round](waiters-for-a-shared-row-went-round.md)
 - [DDL that had waited took the old meaning of labels, types and sequences](waiting-ddl-took-old-names.md)
 - [A statement that had waited skipped rows, or wrote another row](waiting-writer-lost-its-row.md)
+- [Where new types and partitions met older code](where-new-types-met-older-code.md)
 - [A row was built outside `query_memory`](wide-row-was-not-counted.md)
 - [What the last check of 0.3.0 found](witness.md)
 - [Work that neither yielded nor stopped, in 0.3.0](work-that-held-workers.md)
