@@ -58,7 +58,7 @@ TEST_F(ExpressionTest, FunctionsCountCharactersAndPassNullOn) {
 }
 
 TEST_F(ExpressionTest, WhatPostgresHasAndWeLackIsRefusedByName) {
-  for (const std::string_view text : {"sqrt(2.0)", "2.5 ^ 2", "timeofday()", "ARRAY[[1]]",
+  for (const std::string_view text : {"sinh(2.0)", "gcd(2.5, 2)", "timeofday()", "ARRAY[[1]]",
                                       "substring('a', '(a|b)')", "code COLLATE \"en_US\"", "code ~ '\\yab'",
                                       "to_number('I', 'RN')", "code SIMILAR TO 'a'", "current_time"}) {
     EXPECT_EQ(sql(text), "0A000") << text;

@@ -162,6 +162,28 @@ struct Extreme {
   OwnedValue best;
 };
 
+struct First {
+  void add(Args args, std::int64_t before, TypeId /*type*/) {
+    if (before == 0) first.set(args[0]);
+  }
+  [[nodiscard]] Value result(std::int64_t /*count*/, TypeId /*type*/, Arena& /*arena*/) const {
+    return first.get();
+  }
+  [[nodiscard]] std::size_t outside_bytes() const { return first.capacity(); }
+  OwnedValue first;
+};
+
+template <class Operation>
+struct Bitwise {
+  void add(Args args, std::int64_t before, TypeId /*type*/) {
+    bits = before == 0 ? args[0].as_integer() : Operation()(bits, args[0].as_integer());
+  }
+  [[nodiscard]] Value result(std::int64_t /*count*/, TypeId /*type*/, Arena& /*arena*/) const {
+    return Value::integer(bits);
+  }
+  std::int64_t bits = 0;
+};
+
 struct Joined {
   void add(Args args, std::int64_t before, TypeId /*type*/) {
     if (before > 0 && !args[1].is_null()) text += args[1].as_bytes();
@@ -249,6 +271,12 @@ void add_aggregates(FunctionTable& table) {
     table.add("max", {type}, type).accumulate = folding<Extreme<CompareOp::kGreater>>;
   }
 
+  table.add("any_value", {kAnyElement}, kAnyElement).accumulate = folding<First>;
+  for (const TypeId type : {kInt2, kInt4, kInt8}) {
+    table.add("bit_and", {type}, type).accumulate = folding<Bitwise<std::bit_and<>>>;
+    table.add("bit_or", {type}, type).accumulate = folding<Bitwise<std::bit_or<>>>;
+    table.add("bit_xor", {type}, type).accumulate = folding<Bitwise<std::bit_xor<>>>;
+  }
   table.add("bool_and", {kBool}, kBool).accumulate = folding<Extreme<CompareOp::kLess>>;
   table.add("every", {kBool}, kBool).accumulate = folding<Extreme<CompareOp::kLess>>;
   table.add("bool_or", {kBool}, kBool).accumulate = folding<Extreme<CompareOp::kGreater>>;

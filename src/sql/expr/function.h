@@ -229,6 +229,7 @@ void add_character_functions(FunctionTable& table);
 void add_regex_functions(FunctionTable& table);
 void add_window_functions(FunctionTable& table);
 void add_math_functions(FunctionTable& table);
+void add_statistics(FunctionTable& table);
 void add_bit_functions(FunctionTable& table);
 void add_json_paths(FunctionTable& table);
 void add_network_functions(FunctionTable& table);

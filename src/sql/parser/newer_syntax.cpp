@@ -1,7 +1,8 @@
-// The grammar is PostgreSQL 15's. Two things that later versions accept are common enough to be
+// The grammar is PostgreSQL 15's. Three things that later versions accept are common enough to be
 // rewritten for it, once it has refused them.
 #include <algorithm>
 #include <charconv>
+#include <map>
 
 #include "sql/error.h"
 #include "sql/parser/parser.h"
@@ -58,6 +59,72 @@ std::string with_alias(std::string_view text, std::size_t start) {
   return std::string(text);
 }
 
+// JSON_OBJECT(k VALUE v RETURNING jsonb) is jsonb_build_object(k, v), and JSON_ARRAY likewise if it keeps
+// NULLs.
+class JsonConstructors {
+ public:
+  static std::string rewrite(std::string_view text) {
+    JsonConstructors found;
+    Tokens tokens(text);
+    for (std::string_view token = tokens.next(); !token.empty(); token = tokens.next()) found.read(token);
+    std::string rewritten;
+    const char* copied = text.data();
+    for (const auto& [start, edit] : found.edits_)
+      rewritten.append(std::exchange(copied, edit.first), start).append(edit.second);
+    return rewritten.append(copied, text.data() + text.size());
+  }
+
+ private:
+  // The text in one pair of parentheses, without that in inner ones.
+  struct Level {
+    [[nodiscard]] std::string word(std::size_t from_end) const { return lowercase(last[from_end]); }
+
+    std::array<std::string_view, 6> last;  // Backwards.
+    std::vector<std::string_view> separators;
+    std::size_t commas = 0;
+  };
+
+  void read(std::string_view token) {
+    if ((token == ")" || token == "]") && levels_.size() > 1) {
+      finish(levels_[levels_.size() - 2], levels_.back());
+      levels_.pop_back();
+    } else if (token == "(" || token == "[") {
+      levels_.emplace_back();
+      return;
+    }
+    Level& level = levels_.back();
+    const bool follows_key =
+        level.separators.size() == level.commas && !std::string_view(".,").contains(level.last[0]);
+    if (follows_key && lowercase(token) == "value") level.separators.push_back(token);
+    if (token == ",") ++level.commas;
+    std::shift_right(level.last.begin(), level.last.end(), 1);
+    level.last[0] = token;
+  }
+
+  void finish(const Level& caller, const Level& call) {
+    const std::string type = call.word(0);
+    if (call.word(1) != "returning" || (type != "json" && type != "jsonb") || caller.last[1] == ".") return;
+    const bool is_empty = call.last[2].empty();
+    const bool keeps_nulls = call.word(4) == "null" && call.word(3) == "on" && call.word(2) == "null";
+    const bool is_array = caller.word(0) == "json_array" && (is_empty || keeps_nulls);
+    if (!is_array &&
+        (caller.word(0) != "json_object" || (!is_empty && call.separators.size() != call.commas + 1)))
+      return;
+    replace(caller.last[0], caller.last[0],
+            fmt::format("pg_catalog.{}_build_{}", type, is_array ? "array" : "object"));
+    replace(call.last[keeps_nulls ? 4 : 1], call.last[0], "");
+    if (is_array) return;
+    for (const std::string_view separator : call.separators) replace(separator, separator, ",");
+  }
+
+  void replace(std::string_view first, std::string_view last, std::string text) {
+    edits_[std::to_address(first.begin())] = {std::to_address(last.end()), std::move(text)};
+  }
+
+  std::vector<Level> levels_{1};
+  std::map<const char*, std::pair<const char*, std::string>> edits_;  // From where, to where, and by what.
+};
+
 }  // namespace
 
 std::optional<std::string> rewrite_newer_syntax(std::string_view text, const SqlError& refusal) {
@@ -66,6 +133,8 @@ std::optional<std::string> rewrite_newer_syntax(std::string_view text, const Sql
     rewritten = with_plain_numbers(text);
   } else if (refusal.message.ends_with(" in FROM must have an alias") && refusal.location >= 0) {
     rewritten = with_alias(text, static_cast<std::size_t>(refusal.location));
+  } else if (refusal.message.starts_with("syntax error")) {
+    rewritten = JsonConstructors::rewrite(text);
   }
   return rewritten.empty() || rewritten == text ? std::nullopt : std::optional(rewritten);
 }

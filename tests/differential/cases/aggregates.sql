@@ -53,3 +53,5 @@ CREATE FUNCTION kept(int[], int) RETURNS int[] LANGUAGE sql AS 'SELECT $1 || $2'
 CREATE OR REPLACE FUNCTION kept(int[], int) RETURNS int[] STRICT LANGUAGE sql AS 'SELECT $1 || $2'
 SELECT gathered(n) FROM generate_series(1, 3) n
 RESET search_path; DROP SCHEMA aggregates CASCADE
+SELECT n % 3, stddev(n), stddev_pop(n / 7.0), variance(n::bigint * 99999999999), var_pop(n / 7::float8 ORDER BY n), stddev_samp(n::real ORDER BY n), any_value(n % 3), bit_and(n), bit_or(n::smallint), bit_xor(-n) FROM generate_series(1, 20) n GROUP BY 1 ORDER BY 1
+SELECT stddev(n) OVER w, var_pop(n) OVER w, var_samp(n::float8) OVER w FROM unnest('{NULL,1.50,1.50,4,Infinity,NaN}'::numeric[]) n WINDOW w AS (ORDER BY n NULLS FIRST ROWS 2 PRECEDING)

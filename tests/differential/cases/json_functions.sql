@@ -85,3 +85,5 @@ INSERT INTO json_cards SELECT * FROM json_to_recordset('[{"id": 8, "amount": "1.
 CREATE VIEW json_view AS SELECT to_jsonb(x) AS x, e.*, r.*, n FROM (SELECT id, tags FROM json_owners) x, jsonb_each(tags) e, jsonb_to_record(tags) AS r (a text), jsonb_array_elements('[1]') n
 SELECT x, key, value, a, n FROM json_view ORDER BY key
 DROP TABLE json_owners, json_cards CASCADE
+SELECT JSON_OBJECT(('b'::text) VALUE value, 'a' VALUE JSON_ARRAY(ARRAY[1, 2], NULL NULL ON NULL RETURNING JSONB) RETURNING JSONB) AS j FROM (SELECT 1 AS value) v
+SELECT JSON_OBJECT( RETURNING jsonb) AS o, JSON_ARRAY(RETURNING json) AS a, json_object(v.value VALUE NULL NULL ON NULL RETURNING json) AS n FROM (SELECT 'k' AS value) v

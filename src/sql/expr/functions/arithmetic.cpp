@@ -87,7 +87,6 @@ Value power(const Call& call) {
 void add_float_functions(FunctionTable& table) {
   for (const std::string_view name : {"^", "pow", "power"}) {
     table.add(name, {kFloat8, kFloat8}, kFloat8, power);
-    table.refuse(name, {kNumeric, kNumeric});
   }
   for (const TypeId type : {kFloat4, kFloat8}) {
     table.add("+", {type}, type, identity);
