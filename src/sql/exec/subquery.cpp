@@ -1,6 +1,7 @@
 #include "sql/exec/subquery.h"
 
 #include "sql/types/array.h"
+#include "sql/types/composite.h"
 
 namespace tideline::sql {
 namespace {
@@ -10,12 +11,45 @@ bool tests_membership(const Expr& expr) {
   return expr.op == (expr.subquery == SubqueryKind::kAny ? CompareOp::kEqual : CompareOp::kNotEqual);
 }
 
+SqlError second_row() {
+  return {sqlstate::kCardinalityViolation, "more than one row returned by a subquery used as an expression"};
+}
+
 }  // namespace
 
 Subquery::Subquery(QueryPtr query, OuterReferences references)
     : query_(std::move(query)),
       references_(std::move(references)),
       members_(query_->slots.execution.runtime().services.workspace, query_->slots.execution.overseer()) {}
+
+class Subquery::RowReader final : public Operator {
+ public:
+  RowReader(Slots& slots, Subquery& source, ExprPtr test)
+      : Operator(slots), source_(source), test_(std::move(test)) {}
+
+  void open() override {
+    source_.run(*test_, slots().context());
+    rows_.emplace(source_.rows_->rows());
+  }
+  bool next() override {
+    const std::optional<ByteView> row = rows_ ? rows_->next() : std::nullopt;
+    if (!row) return false;
+    tick();
+    CompositeReader fields(Value::bytes(*row));
+    for (Slot slot = 0; !fields.done(); ++slot) slots()[slot] = fields.next().value;
+    return true;
+  }
+  void close() noexcept override { rows_.reset(); }
+
+ private:
+  Subquery& source_;
+  ExprPtr test_;
+  std::optional<RowStore::Reader> rows_;
+};
+
+OperatorPtr Subquery::make_reader(Slots& slots, ExprPtr test) {
+  return std::make_unique<RowReader>(slots, *this, std::move(test));
+}
 
 void Subquery::probe_first(QueryPtr probe, std::uint64_t tests) {
   probe_ = std::move(probe);
@@ -34,6 +68,9 @@ Value Subquery::evaluate(const Expr& expr, EvalContext& context) {
   if (expr.subquery == SubqueryKind::kAny || expr.subquery == SubqueryKind::kAll) {
     return compare_with_members(expr, expr.args[0]->evaluate(context));
   }
+  if (expr.subquery == SubqueryKind::kOnlyRow && empty_) return {};
+  if (rows_)
+    return rows_->compare(expr.args[0]->evaluate(context), expr.op, expr.subquery != SubqueryKind::kAllRows);
   return references_.any() ? result_.get().copy_to(*context.arena) : result_.get();
 }
 
@@ -53,10 +90,7 @@ void Subquery::run(const Expr& expr, const EvalContext& context) {
       result_.set({});
       if (!query_->next()) break;
       result_.set(query_->row()[0]);
-      if (query_->next()) {
-        throw SqlError(sqlstate::kCardinalityViolation,
-                       "more than one row returned by a subquery used as an expression");
-      }
+      if (query_->next()) throw second_row();
       break;
     case SubqueryKind::kArray: {
       std::vector<Value> elements;
@@ -69,6 +103,11 @@ void Subquery::run(const Expr& expr, const EvalContext& context) {
       result_.set(make_array(elements, arena_));
       break;
     }
+    case SubqueryKind::kAnyRow:
+    case SubqueryKind::kAllRows:
+    case SubqueryKind::kOnlyRow:
+      collect_rows(expr, context);
+      break;
     case SubqueryKind::kAny:
     case SubqueryKind::kAll:
       collect_members(expr, context);
@@ -105,6 +144,18 @@ void Subquery::collect_members(const Expr& expr, const EvalContext& context) {
   members_.finish();
 }
 
+void Subquery::collect_rows(const Expr& expr, const EvalContext& context) {
+  if (!rows_) rows_ = std::make_unique<RowMembers>(query_->slots.execution);
+  rows_->reset();
+  EvalContext inner{context.environment, &arena_, query_->row().data(), context.parameters, &context};
+  for (empty_ = true; query_->next(); empty_ = false) {
+    if (!empty_ && expr.subquery == SubqueryKind::kOnlyRow) throw second_row();
+    arena_.reset();
+    rows_->add(expr.args[1]->evaluate(inner));
+  }
+  rows_->finish();
+}
+
 Value Subquery::compare_with_members(const Expr& expr, Value operand) {
   // One member that compares true decides ANY, and one that compares false decides ALL.
   const bool deciding = expr.subquery == SubqueryKind::kAny;
@@ -131,6 +182,7 @@ void Subquery::close() noexcept {
   query_->close();
   if (probe_) probe_->close();
   probes_ = 0;
+  if (rows_) rows_->reset();
   members_.reset();
   arena_.reset();
   has_run_ = false;

@@ -1,8 +1,7 @@
 // A subquery inside an expression.
 #pragma once
 
-#include "sql/exec/execution.h"
-#include "sql/spill/keyed_store.h"
+#include "sql/exec/row_members.h"
 
 namespace tideline::sql {
 
@@ -22,6 +21,8 @@ class Subquery final : public StatementPart {
   Value evaluate(const Expr& expr, EvalContext& context);
   // For `x IN (subquery)`: the set of its values, as keys.
   KeyedStore& keys(const Expr& expr, const EvalContext& context);
+  // For `(a, b) IN (subquery)`, if that is not correlated: fills the first slots with the fields of its rows.
+  [[nodiscard]] OperatorPtr make_reader(Slots& slots, ExprPtr test);
   void close() noexcept override;
 
   [[nodiscard]] const OuterReferences& references() const { return references_; }
@@ -37,8 +38,11 @@ class Subquery final : public StatementPart {
   bool reads_relations = false;
 
  private:
+  class RowReader;
+
   void run(const Expr& expr, const EvalContext& context);
   void collect_members(const Expr& expr, const EvalContext& context);
+  void collect_rows(const Expr& expr, const EvalContext& context);
   Value compare_with_members(const Expr& expr, Value operand);
 
   QueryPtr query_;
@@ -55,6 +59,7 @@ class Subquery final : public StatementPart {
   OwnedValue greatest_;
   bool empty_ = true;
   bool has_null_ = false;
+  std::unique_ptr<RowMembers> rows_;  // If a row is compared with it.
   Bytes key_;
   Arena arena_{query_->slots.execution.memory()};
   std::size_t charged_ = 0;

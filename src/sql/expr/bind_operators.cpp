@@ -1,6 +1,7 @@
 // Operators, and the constructs that are made of comparisons.
 #include <algorithm>
 
+#include "sql/expr/composites.h"
 #include "sql/expr/function.h"
 #include "sql/expr/node_binder.h"
 
@@ -49,6 +50,9 @@ ExprPtr NodeBinder::operation(const PgQuery__AExpr& node) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_ILIKE:
       if (node.lexpr == nullptr)
         return binder_.bind_operator(name, nullptr, binder_.bind(*node.rexpr), node.location);
+      if (is_row(*node.lexpr) && node.rexpr->node_case == PG_QUERY__NODE__NODE_SUB_LINK &&
+          node.rexpr->sub_link->sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK)
+        return compare_with_rows(name, *node.lexpr->row_expr, *node.rexpr->sub_link);
       return binary(name, *node.lexpr, *node.rexpr, node.location);
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL: {
@@ -200,7 +204,41 @@ ExprPtr NodeBinder::between(const PgQuery__AExpr& node) {
   return negated ? make_and(std::move(ranges)) : make_or(std::move(ranges));
 }
 
+ExprPtr NodeBinder::compare_with_rows(std::string_view name, const PgQuery__RowExpr& left,
+                                      const PgQuery__SubLink& right) {
+  const BoundSubquery query = binder_.scope_.subquery(*right.subselect, right.location);
+  const std::vector<ExprPtr> items = row_items(left);
+  if (items.size() != query.columns.size())
+    throw SqlError(sqlstate::kSyntaxError, "subquery has too {} columns",
+                   items.size() < query.columns.size() ? "many" : "few")
+        .at(right.location);
+  if (items.empty()) throw unsupported("comparing rows of 0 fields", right.location);
+  Expr result{.kind = ExprKind::kSubquery,
+              .subquery = SubqueryKind::kOnlyRow,
+              .index = query.index,
+              .type = kBool,
+              .location = right.location};
+  if (right.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ANY_SUBLINK) result.subquery = SubqueryKind::kAnyRow;
+  if (right.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK) result.subquery = SubqueryKind::kAllRows;
+  std::array<RowFields, 2> sides;
+  for (std::uint32_t i = 0; i < items.size(); ++i) {
+    const ExprPtr test =
+        binder_.bind_operator(name, items[i], make_column(query.columns[i], i), right.location);
+    if (test->kind != ExprKind::kCompare)
+      throw unsupported(fmt::format("operator {} on rows", name), right.location);
+    result.op = test->op;
+    for (const std::size_t side : {0, 1}) sides[side].fields.emplace_back("", test->args[side]);
+  }
+  result.args = {make_row(kRecord, sides[0]), make_row(kRecord, sides[1])};
+  return finish(std::move(result));
+}
+
 ExprPtr NodeBinder::subquery(const PgQuery__SubLink& node) {
+  const std::string_view name = node.n_oper_name == 0 ? "="
+                                                      : operator_name({node.oper_name, node.n_oper_name},
+                                                                      binder_.environment_, node.location);
+  if (node.testexpr != nullptr && is_row(*node.testexpr))
+    return compare_with_rows(name, *node.testexpr->row_expr, node);
   const BoundSubquery query = binder_.scope_.subquery(*node.subselect, node.location);
   Expr result{.kind = ExprKind::kSubquery,
               .subquery = SubqueryKind::kExists,
@@ -208,8 +246,6 @@ ExprPtr NodeBinder::subquery(const PgQuery__SubLink& node) {
               .type = kBool,
               .location = node.location};
   if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) return finish(std::move(result));
-  if (node.testexpr != nullptr && is_row(*node.testexpr))
-    throw unsupported("comparing a row with a subquery", node.location);
   if (query.columns.size() != 1)
     throw SqlError(sqlstate::kSyntaxError, "subquery must return only one column").at(node.location);
   const Type column = query.columns[0];
@@ -222,9 +258,6 @@ ExprPtr NodeBinder::subquery(const PgQuery__SubLink& node) {
     result.type = column;
     result.type.id = array_of(column.id);
   } else {
-    const std::string_view name = node.n_oper_name == 0 ? "="
-                                                        : operator_name({node.oper_name, node.n_oper_name},
-                                                                        binder_.environment_, node.location);
     const ExprPtr test =
         binder_.bind_operator(name, binder_.bind(*node.testexpr), make_column(column, 0), node.location);
     if (test->kind != ExprKind::kCompare)

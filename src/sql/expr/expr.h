@@ -61,7 +61,8 @@ enum class Volatility : std::uint8_t { kImmutable, kStable, kVolatile };
 
 // For kAny and kAll, args[0] is the outer operand and args[1] the inner one, typed as in kCompare.
 // args[1] is to be evaluated with the subquery's output as the row, so walks do not enter it.
-enum class SubqueryKind : std::uint8_t { kScalar, kExists, kAny, kAll, kArray };
+// The last three have rows as those operands, which are compared field by field.
+enum class SubqueryKind : std::uint8_t { kScalar, kExists, kAny, kAll, kArray, kAnyRow, kAllRows, kOnlyRow };
 
 using Evaluator = Value (*)(const Expr&, EvalContext&);
 using Converter = Value (*)(Value, TypeId from, TypeId to, EvalContext&);

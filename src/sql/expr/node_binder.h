@@ -69,6 +69,8 @@ class NodeBinder {
   ExprPtr binary(std::string_view name, const PgQuery__Node& left, const PgQuery__Node& right, int location);
   ExprPtr compare_rows(std::string_view name, const PgQuery__RowExpr& left, const PgQuery__RowExpr& right,
                        int location);
+  ExprPtr compare_with_rows(std::string_view name, const PgQuery__RowExpr& left,
+                            const PgQuery__SubLink& right);
   ExprPtr distinct(const PgQuery__AExpr& node);
   ExprPtr null_if(const PgQuery__AExpr& node);
   ExprPtr in_list(std::string_view name, const PgQuery__AExpr& node);

@@ -184,6 +184,16 @@ void add_time_hints(const QueryScope& scope, const Expr& term, std::vector<ExprP
   }
 }
 
+void add_list_as_hint(Execution& execution, const ExprPtr& sought, const BoundSubquery& list,
+                      JoinGroup& group) {
+  execution.subqueries[list.index]->title.clear();
+  group.hints.push_back(finish({.kind = kSubquery,
+                                .subquery = SubqueryKind::kAny,
+                                .index = list.index,
+                                .type = TypeId::kBool,
+                                .args = {sought, make_column(list.columns[0], 0)}}));
+}
+
 void add_hints_of_exists(QueryScope& scope, const PgQuery__SelectStmt& select, JoinGroup& group) {
   constexpr std::size_t kMostHints = 3;
   Execution& execution = scope.planning.execution;
@@ -201,21 +211,36 @@ void add_hints_of_exists(QueryScope& scope, const PgQuery__SelectStmt& select, J
     // Unlike an IN that was written, it costs nothing unless it is used.
     planned.estimate.rows += planned.estimate.cost / kSeekCost;
     const BoundSubquery list = scope.add_subquery(std::move(planned));
-    execution.subqueries[list.index]->title.clear();
-    group.hints.push_back(finish({.kind = kSubquery,
-                                  .subquery = SubqueryKind::kAny,
-                                  .index = list.index,
-                                  .type = TypeId::kBool,
-                                  .args = {sought, make_column(list.columns[0], 0)}}));
+    add_list_as_hint(execution, sought, list, group);
   }
 }
 
-void add_probe(QueryScope& scope, const PgQuery__SubLink& written, const JoinGroup& group) {
+// `(a, b) IN (subquery)` implies an IN for each field, which an index may serve. All share one run of it.
+void add_hints_of_fields(QueryScope& scope, const ExprPtr& test, JoinGroup& group) {
+  Execution& execution = scope.planning.execution;
+  Subquery& rows = *execution.subqueries[test->index];
+  const auto width = static_cast<Slot>(test->args[0]->args.size() / 2);  // Each field has a name and a value.
+  for (Slot field = 0; field < width && !rows.references().any(); ++field) {
+    const ExprPtr& sought = test->args[0]->args[2 * field + 1];
+    if (!is_own_column(sought) || !is_indexed(scope, sought->index)) continue;
+    const Type type = test->args[1]->args[2 * field + 1]->type;
+    auto query = std::make_unique<Query>(execution);
+    query->outputs = {make_column(type, query->slots.add(width) + field)};
+    query->columns = {{.type = type}};
+    query->root = rows.make_reader(query->slots, test);
+    const BoundSubquery list =
+        scope.add_subquery({.query = std::move(query), .estimate = {rows.expected_rows, rows.expected_rows}});
+    add_list_as_hint(execution, sought, list, group);
+  }
+}
+
+void add_probe(QueryScope& scope, const PgQuery__SubLink& written, JoinGroup& group) {
   constexpr double kCostWorthAvoiding = 1000;
   const auto bound = std::ranges::find_if(group.conditions, [&](const ExprPtr& term) {
     return term->kind == kSubquery && term->location == written.location;
   });
   if (bound == group.conditions.end() || (*bound)->op != CompareOp::kEqual) return;
+  if ((*bound)->subquery == SubqueryKind::kAnyRow) return add_hints_of_fields(scope, *bound, group);
   const Expr& test = **bound;
   Subquery& subquery = *scope.planning.execution.subqueries[test.index];
   if (subquery.references().any() || subquery.expected_cost < kCostWorthAvoiding) return;

@@ -55,8 +55,9 @@ std::string name_of(const QueryScope& scope, const Expr& node) {
         fmt::format("SubPlan {}", node.index + 1);
     if (node.args.empty())
       return fmt::format("{}({})", node.subquery == SubqueryKind::kExists ? "EXISTS" : "", plan);
-    return fmt::format("({} {} {} ({}))", describe(scope, node.args[0]), symbol_of(node.op),
-                       node.subquery == SubqueryKind::kAny ? "ANY" : "ALL", plan);
+    return fmt::format(
+        "({} {} {} ({}))", describe(scope, node.args[0]), symbol_of(node.op),
+        node.subquery == SubqueryKind::kAll || node.subquery == SubqueryKind::kAllRows ? "ALL" : "ANY", plan);
   }
   const QueryScope* level = &scope;
   for (int up = 0; up < node.levels_up && level != nullptr; ++up) level = level->reader();
