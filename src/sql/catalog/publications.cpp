@@ -35,7 +35,7 @@ const Membership* Publication::listing_of(const Table& table) const {
 }
 
 std::optional<Membership> Publication::share_of(const Table& table) const {
-  if (table.persistence != Persistence::kPermanent) return std::nullopt;
+  if (table.persistence != Persistence::kPermanent || table.materialized) return std::nullopt;
   if (covers_whole(table)) return Membership{.publication = oid};
   const Membership* listed = listing_of(table);
   return listed == nullptr ? std::nullopt : std::optional(*listed);

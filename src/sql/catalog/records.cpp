@@ -82,7 +82,7 @@ void fields(auto& io, Is<Table> auto& x) {
   io.optional(x.foreign_keys, x.children, x.dropped_columns, usually(x.schema, kPublicSchemaOid),
               x.newest_child_key, x.memberships, usually(x.replica_identity, ReplicaIdentity::kDefault),
               x.identity_index, x.triggers, x.persistence, x.on_commit, x.partitioning, x.partition_key.parts,
-              x.partition_of, x.bound, inherited_keys);
+              x.partition_of, x.bound, inherited_keys, x.materialized, x.unpopulated);
   if constexpr (std::same_as<decltype(x), Table&>) {
     for (ForeignKey& key : x.foreign_keys) key.inherited_from = inherited_keys[key.oid];
   }

@@ -253,6 +253,8 @@ struct Table : Object {
   std::vector<DroppedColumn> dropped_columns;  // By number. They are not among `columns`.
   Persistence persistence = Persistence::kPermanent;
   OnCommit on_commit = OnCommit::kPreserveRows;  // Of a temporary table.
+  bool materialized = false;  // It holds the rows of the View with its oid. Only REFRESH writes them.
+  bool unpopulated = false;
 
   // See partitions.h.
   Partitioning partitioning = Partitioning::kNone;

@@ -156,7 +156,10 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
       decode_record(row->value, *view);
       for (const std::uint16_t column : view->columns_in_c)
         view->columns.at(column).type.collation = Collation::kC;
-      catalog->names[{view->schema, view->name}] = {RelationKind::kView, view->oid, view->oid};
+      if (const Table* rows = catalog->find_table(view->oid))
+        static_cast<Object&>(*view) = static_cast<const Object&>(*rows);
+      if (!view->materialized)
+        catalog->names[{view->schema, view->name}] = {RelationKind::kView, view->oid, view->oid};
       catalog->views[view->oid] = view;
     } else if (kind != ObjectKind::kTable) {
       throw RecordReader::newer_catalog();

@@ -27,7 +27,7 @@ bool View::uses_column(Oid relation, std::uint16_t number) const {
 
 const View* find_view(const Catalog& catalog, Oid oid) {
   const auto found = catalog.views.find(oid);
-  return found == catalog.views.end() ? nullptr : found->second.get();
+  return found == catalog.views.end() || found->second->materialized ? nullptr : found->second.get();
 }
 
 const Object* find_object_with_oid(const Catalog& catalog, Oid oid) {

@@ -50,6 +50,7 @@ struct View : Object {
   std::vector<Mention> mentions;  // In order.
   std::vector<Oid> grouping_keys;
   std::vector<std::uint16_t> columns_in_c;  // Those with that collation, on a shard where it matters.
+  bool materialized = false;  // Then it is only the query of the Table with its oid, and has that one's name.
 };
 
 void fields(auto& io, Is<MentionedColumn> auto& x) { io(x.number, x.name, x.used); }
@@ -58,10 +59,10 @@ void fields(auto& io, Is<ViewColumn> auto& x) { io(x.name, x.type.id, x.type.mod
 void fields(auto& io, Is<View> auto& x) {
   io(x.oid, x.name, x.schema, x.owner, x.grants, x.comment, x.rule_oid, x.columns, x.names_columns, x.text,
      x.mentions, x.grouping_keys);
-  io.optional(x.columns_in_c);
+  io.optional(x.columns_in_c, x.materialized);
 }
 
-[[nodiscard]] const View* find_view(const Catalog& catalog, Oid oid);  // Null when absent.
+[[nodiscard]] const View* find_view(const Catalog& catalog, Oid oid);  // Null when absent or materialized.
 // A table, sequence, view, schema, type or routine. Null when absent.
 [[nodiscard]] const Object* find_object_with_oid(const Catalog& catalog, Oid oid);
 [[nodiscard]] std::set<Oid> types_used_by(const View& view);

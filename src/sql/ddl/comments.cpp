@@ -34,7 +34,7 @@ void set_comment(SchemaChange& change, const PgQuery__CommentStmt& statement) {
   const std::string type = enum_name(pg_query__object_type__descriptor, statement.objtype);
   if (type == "EXTENSION" && is_built_in_extension(statement.object->string->sval)) return;
   const bool of_member = type == "COLUMN" || type == "TABCONSTRAINT";
-  if (!of_member && type != "TABLE" && type != "INDEX" && type != "SEQUENCE")
+  if (!of_member && type != "TABLE" && type != "MATVIEW" && type != "INDEX" && type != "SEQUENCE")
     throw unsupported("COMMENT ON " + type);
   std::vector<std::string> parts = strings_of(NODES(*statement.object->list, items));
   const std::string last = parts.back();
@@ -49,6 +49,7 @@ void set_comment(SchemaChange& change, const PgQuery__CommentStmt& statement) {
   Table table =
       type == "INDEX" ? table_of_index(change, name) : change.lock_table(name, txn::LockMode::kRead);
   change.require_owner(table, "table");
+  if (type == "TABLE" || type == "MATVIEW") require_kind(table, type == "MATVIEW");
   std::string* comment = &table.comment;
   if (type == "INDEX") comment = &std::ranges::find(table.indexes, last, &Index::name)->comment;
   if (type == "COLUMN") comment = &table.columns[require_column(table, last)].comment;

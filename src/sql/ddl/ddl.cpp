@@ -58,6 +58,7 @@ void lock_named(SchemaChange& change, const PgQuery__RangeVar& name, int mode) {
 }
 
 std::string object_name(PgQuery__ObjectType type) {
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW) return "MATERIALIZED VIEW";
   return enum_name(pg_query__object_type__descriptor, type);
 }
 

@@ -107,13 +107,7 @@ class Dropper {
   }
 
   void drop_table(const Table& table) {
-    for (const Index& index : table.indexes) {
-      if (!index.primary) change_.drop_tree(index.tree);
-      change_.release(table.schema, index.name);
-    }
-    change_.runtime.check_interrupts();
-    change_.release(table.schema, table.name);
-    change_.erase(table);
+    erase_table(change_, table);
     dropped_.emplace_back(table.oid, table.name);
   }
 
@@ -151,6 +145,17 @@ class Dropper {
 };
 
 }  // namespace
+
+void erase_table(SchemaChange& change, const Table& table) {
+  if (table.materialized) change.erase(*change.catalog().views.at(table.oid));
+  for (const Index& index : table.indexes) {
+    if (!index.primary) change.drop_tree(index.tree);
+    change.release(table.schema, index.name);
+  }
+  change.runtime.check_interrupts();
+  change.release(table.schema, table.name);
+  change.erase(table);
+}
 
 SqlError has_dependents(const std::string& object) {
   return SqlError(sqlstate::kDependentObjectsExist, "cannot drop {} because other objects depend on it",
@@ -196,7 +201,9 @@ void drop_owned_sequence(SchemaChange& change, const Sequence& sequence, Oid own
 
 void drop_relations(SchemaChange& change, const PgQuery__DropStmt& statement) {
   const std::string type = enum_name(pg_query__object_type__descriptor, statement.remove_type);
-  if (type != "TABLE" && type != "INDEX" && type != "SEQUENCE") throw unsupported("DROP " + type);
+  const bool materialized = type == "MATVIEW";
+  if (!materialized && type != "TABLE" && type != "INDEX" && type != "SEQUENCE")
+    throw unsupported("DROP " + type);
   refuse_other_fields(statement.base, {"objects", "remove_type", "behavior", "missing_ok", "concurrent"});
   const bool cascade = statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
   if (statement.concurrent != 0 && (cascade || statement.n_objects > 1))
@@ -205,19 +212,21 @@ void drop_relations(SchemaChange& change, const PgQuery__DropStmt& statement) {
   // Readers keep the index of their snapshot, so it is enough that writers pause.
   const txn::LockMode mode =
       statement.concurrent != 0 ? txn::LockMode::kBlockWrites : txn::LockMode::kExclusive;
-  RelationKind kind = type == "TABLE" ? RelationKind::kTable : RelationKind::kSequence;
+  RelationKind kind = materialized || type == "TABLE" ? RelationKind::kTable : RelationKind::kSequence;
   if (type == "INDEX") kind = RelationKind::kIndex;
 
+  const std::string noun = materialized ? "materialized view" : lowercase(type);
   std::vector<std::pair<RelationName, std::string>> doomed;
   for (const Node* object : NODES(statement, objects)) {
     const QualifiedName name(strings_of(NODES(*object->list, items)));
     const auto found =
         kind == RelationKind::kTable ? lock_table_to_drop(change, name) : change.lock(name, mode);
-    if (found && found->kind != kind) throw wrong_kind(name.name, lowercase(type));
-    const std::string absent = fmt::format("{} \"{}\" does not exist", lowercase(type), name.name);
+    if (found && found->kind != kind) throw wrong_kind(name.name, noun);
+    const std::string absent = fmt::format("{} \"{}\" does not exist", noun, name.name);
     if (found) {
       doomed.emplace_back(*found, name.name);
       if (kind != RelationKind::kTable) continue;
+      require_kind(*change.catalog().tables.at(found->oid), materialized);
       for (const Table* each : tree_of(change.catalog(), *change.catalog().tables.at(found->oid)))
         doomed.emplace_back(RelationName{kind, each->oid, each->oid}, each->name);
     } else if (statement.missing_ok != 0) {

@@ -138,7 +138,7 @@ struct Objects {
     const QualifiedName name(change.runtime, *written.relation);
     const auto found = change.lock(name, txn::LockMode::kRead);
     if (!found) throw change.missing_relation(name);
-    if (found->kind != RelationKind::kTable ||
+    if (found->kind != RelationKind::kTable || change.catalog().views.contains(found->oid) ||
         change.catalog().tables.at(found->oid)->persistence != Persistence::kPermanent)
       throw SqlError(sqlstate::kInvalidParameterValue, "cannot add relation \"{}\" to publication",
                      name.name);

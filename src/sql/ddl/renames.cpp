@@ -88,7 +88,7 @@ void rename_member(SchemaChange& change, const Table& top, const PgQuery__Rename
 void rename_object(SchemaChange& change, const PgQuery__RenameStmt& statement) {
   const std::string type = enum_name(pg_query__object_type__descriptor, statement.rename_type);
   const bool of_member = type == "COLUMN" || type == "TABCONSTRAINT";
-  if (!of_member && type != "TABLE" && type != "INDEX" && type != "SEQUENCE")
+  if (!of_member && type != "TABLE" && type != "MATVIEW" && type != "INDEX" && type != "SEQUENCE")
     throw unsupported("renaming a " + type);
   const QualifiedName name(change.runtime, *statement.relation);
   // A new name for an index changes nothing for those who use the table.
@@ -106,6 +106,7 @@ void rename_object(SchemaChange& change, const PgQuery__RenameStmt& statement) {
   Table table = of_index ? *change.catalog().find_table(found->table)
                          : change.lock_table(name, txn::LockMode::kExclusive);
   change.require_owner(table, "table");
+  if (type == "MATVIEW") require_kind(table, true);
   if (of_member) return rename_member(change, table, statement);
   if (of_index) {
     rename_index(change, table, name.name, statement.newname);

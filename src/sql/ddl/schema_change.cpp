@@ -151,6 +151,11 @@ SqlError wrong_kind(std::string_view name, std::string_view expected) {
           expected};
 }
 
+void require_kind(const Table& table, bool materialized) {
+  if (table.materialized != materialized)
+    throw wrong_kind(table.name, materialized ? "materialized view" : "table");
+}
+
 void give_to(Object& object, Oid owner) {
   if (auto own = object.grants.extract(std::exchange(object.owner, owner)))
     object.grants[owner] |= own.mapped();

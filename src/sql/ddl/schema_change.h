@@ -157,6 +157,12 @@ class SchemaChange {
 };
 
 [[nodiscard]] SqlError wrong_kind(std::string_view name, std::string_view expected);
+// Throws 42809 unless it is a materialized view, or is none.
+void require_kind(const Table& table, bool materialized);
+// The caller saves it.
+void give_empty_trees(SchemaChange& change, Table& table);
+// With its indexes and any query, but not its own tree or what depends on it.
+void erase_table(SchemaChange& change, const Table& table);
 // What its owner had granted itself passes on too.
 void give_to(Object& object, Oid owner);
 [[nodiscard]] std::uint16_t require_column(const Table& table, const std::string& name);

@@ -38,10 +38,14 @@ void create(SchemaChange& change, const Node& node) {
 
 // By the statements that a user would write, which know what else has to go.
 void drop_relations_in(SchemaChange& change, const Schema& schema) {
-  for (const auto& [kind, word] : {std::pair('v', "VIEW"), {'r', "TABLE"}, {'S', "SEQUENCE"}}) {
+  for (const auto& [kind, word] :
+       {std::pair('v', "VIEW"), {'m', "MATERIALIZED VIEW"}, {'r', "TABLE"}, {'S', "SEQUENCE"}}) {
     std::string names;
     for (const auto& [name, relation] : change.catalog().names) {
-      if (name.first != schema.oid || static_cast<char>(relation.kind) != kind) continue;
+      if (name.first != schema.oid) continue;
+      const Table* table = change.catalog().find_table(relation.oid);
+      if ((table != nullptr && table->materialized ? 'm' : static_cast<char>(relation.kind)) != kind)
+        continue;
       names += (names.empty() ? "" : ", ") + qualified_name(change.catalog(), schema.oid, name.second);
     }
     if (names.empty()) continue;
@@ -143,6 +147,7 @@ void move_relation(SchemaChange& change, const Node& node) {
   }
   const Table table = change.lock_table(name, txn::LockMode::kExclusive);
   change.require_owner(table, "table");
+  if (statement.object_type == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW) require_kind(table, true);
   for (const Index& index : table.indexes) move_name(change, index.name, table.schema, to);
   for (const Sequence& sequence : change.lock_owned_sequences(table.oid)) move(change, sequence, to);
   move(change, table, to);
@@ -184,6 +189,7 @@ std::optional<Definition> schema_statement(const Node& statement) {
   const PgQuery__ObjectType subject = subject_of(statement);
   if (NODE_IS(statement, ALTER_OBJECT_SCHEMA_STMT)) {
     if (subject == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) return {{"ALTER TABLE", move_relation}};
+    if (subject == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW) return {{"ALTER MATERIALIZED VIEW", move_relation}};
     if (subject == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) return {{"ALTER SEQUENCE", move_relation}};
   }
   if (subject != PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA) return std::nullopt;

@@ -97,6 +97,7 @@ void set_owning_column(SchemaChange& change, Sequence& sequence, const SequenceO
   sequence.owning_table = 0;
   if (parts.empty() && column == "none") return;
   const Table table = change.lock_table(QualifiedName(std::move(parts)), txn::LockMode::kRead);
+  require_kind(table, false);
   change.require_owner(table, "table");
   if (table.owner != sequence.owner)
     throw SqlError(sqlstate::kNotInPrerequisiteState,

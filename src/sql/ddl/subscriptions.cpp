@@ -296,7 +296,8 @@ class SubscriptionStatement {
       const RelationName* found = change.catalog().find_name(change.require_schema(schema), name);
       if (found == nullptr)
         throw SqlError(sqlstate::kUndefinedTable, "relation \"{}.{}\" does not exist", schema, name);
-      if (found->kind != RelationKind::kTable) throw wrong_kind(name, "a table");
+      if (found->kind != RelationKind::kTable || change.catalog().views.contains(found->oid))
+        throw wrong_kind(name, "table");
       const auto known = before.find(found->oid);
       subscription.tables[found->oid] =
           known != before.end() ? known->second : SubscribedTable{change.new_oid(), copies};

@@ -44,7 +44,7 @@ Table lock_model(SchemaChange& change, const PgQuery__RangeVar& name) {
       for (const CompositeField& field : type->attributes)
         model.columns.push_back({.name = field.name, .type = field.type, .domain = field.domain});
     } else {
-      model = find_table(runtime, catalog, name);
+      model = find_stored_rows(runtime, catalog, name);
       runtime.require(catalog, model, privilege::kSelect);
     }
     if (std::exchange(locked, model.oid) == model.oid) return model;

@@ -76,6 +76,15 @@ SqlError unsupported_change(const PgQuery__AlterTableCmd& command) {
   return unsupported("ALTER TABLE ... " + enum_name(pg_query__alter_table_type__descriptor, command.subtype));
 }
 
+void require_fit_for_view(const Node* command) {
+  const PgQuery__AlterTableType action = command->alter_table_cmd->subtype;
+  if (action != PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner &&
+      action != PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions &&
+      action != PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions)
+    throw SqlError(sqlstate::kWrongObjectType,
+                   "this ALTER action cannot be performed on a materialized view");
+}
+
 void apply(SchemaChange& change, TableEditor& editor, const PgQuery__AlterTableCmd& command) {
   Table& table = editor.table();
   if (switches_triggers(command)) return switch_triggers(table, command);
@@ -284,7 +293,8 @@ void create_table(SchemaChange& change, const PgQuery__CreateStmt& statement) {
 void alter_table(SchemaChange& change, const PgQuery__AlterTableStmt& statement) {
   if (attach_or_detach(change, statement)) return;
   const bool of_sequence = statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE;
-  if (!of_sequence && statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) {
+  const bool of_view = statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW;
+  if (!of_sequence && !of_view && statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) {
     throw unsupported("ALTER " + enum_name(pg_query__object_type__descriptor, statement.objtype));
   }
   const QualifiedName name(change.runtime, *statement.relation);
@@ -307,6 +317,8 @@ void alter_table(SchemaChange& change, const PgQuery__AlterTableStmt& statement)
   }
   TableEditor editor(change, change.lock_table(name, mode));
   change.require_owner(editor.table(), "table");
+  if (of_view) require_kind(editor.table(), true);
+  if (editor.table().materialized) std::ranges::for_each(NODES(statement, cmds), require_fit_for_view);
   const bool only = statement.relation->inh == 0;
   if (only) editor.keep_from_partitions();
   for (const Node* command : NODES(statement, cmds))

@@ -42,6 +42,7 @@ std::vector<Oid> lock_named_tables(SchemaChange& change, const PgQuery__Truncate
   std::vector<Oid> named;
   for (const Node* name : NODES(statement, relations)) {
     const Oid oid = change.lock_table({change.runtime, *name->range_var}, txn::LockMode::kExclusive).oid;
+    require_kind(*change.catalog().tables.at(oid), false);
     if (name->range_var->inh == 0 && change.catalog().partition_maps.contains(oid))
       throw SqlError(sqlstate::kWrongObjectType, "cannot truncate only a partitioned table");
     add_with_partitions(change, oid, named);
@@ -78,13 +79,7 @@ void replace_trees(SchemaChange& change, const PgQuery__TruncateStmt& statement,
   for (const Oid oid : emptied) {
     const SchemaChange::Round round(change);
     Table table = *locked.find_table(oid);
-    change.drop_tree(table.tree, table.name);  // First, so that a nearly full disk admits the rest.
-    table.tree = change.create_tree();
-    for (Index& index : table.indexes) {
-      if (!index.primary) change.drop_tree(index.tree);
-      index.tree = index.primary ? table.tree : change.create_tree();
-      if (!table.is_partitioned()) index.state = IndexState::kValid;
-    }
+    give_empty_trees(change, table);
     change.save(table);
   }
   note_truncation(change.runtime.transaction, change.catalog(), emptied,
@@ -97,6 +92,16 @@ void replace_trees(SchemaChange& change, const PgQuery__TruncateStmt& statement,
 }
 
 }  // namespace
+
+void give_empty_trees(SchemaChange& change, Table& table) {
+  change.drop_tree(table.tree, table.name);  // First, so that a nearly full disk admits the rest.
+  table.tree = change.create_tree();
+  for (Index& index : table.indexes) {
+    if (!index.primary) change.drop_tree(index.tree);
+    index.tree = index.primary ? table.tree : change.create_tree();
+    if (!table.is_partitioned()) index.state = IndexState::kValid;
+  }
+}
 
 // A schema change may be undone and made again, so no trigger fires inside one.
 void truncate_tables(Runtime& runtime, const PgQuery__TruncateStmt& statement) {

@@ -70,7 +70,7 @@ std::vector<Oid> find_tables(Runtime& runtime, const PgQuery__VacuumStmt& statem
       throw SqlError(sqlstate::kFeatureNotSupported,
                      "ANALYZE option must be specified when a column list is provided");
     }
-    const Table& table = find_table(runtime, catalog, *named.relation);
+    const Table& table = find_stored_rows(runtime, catalog, *named.relation);
     (void)find_columns(table, strings_of(NODES(named, va_cols)));
     for (const Table* each : tree_of(catalog, table)) tables.push_back(each->oid);
   }

@@ -4,6 +4,7 @@
 
 #include "sql/ddl/release_gate.h"
 #include "sql/ddl/routines.h"
+#include "sql/ddl/table_editor.h"
 #include "sql/plan/view_recorder.h"
 #include "sql/plan/view_text.h"
 #include "sql/types/text.h"
@@ -131,7 +132,8 @@ void require_same_meaning(Runtime& runtime, const View& view, const ViewRecorder
       fmt::format("the query of view \"{}\", which cannot be kept with the same meaning,", view.name));
 }
 
-View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStmt& statement) {
+View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStmt& statement,
+                std::vector<OutputColumn>* outputs = nullptr) {
   Runtime& runtime = change.runtime;
   for (;;) {
     (void)runtime.take_snapshot();
@@ -144,6 +146,7 @@ View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStm
     if (lock_what_it_needs(change, view)) {
       require_same_meaning(runtime, view, recorder, columns);
       require_same_domains(change, before, columns);
+      if (outputs != nullptr) *outputs = columns;
       return view;
     }
     if (runtime.mode.repeatable())
@@ -152,14 +155,16 @@ View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStm
   }
 }
 
-bool reads_temporary_relations(SchemaChange& change, const PgQuery__ViewStmt& statement) {
-  const Oid temporary = change.runtime.temporary_schema;
-  if (temporary == 0 || *statement.view->relpersistence == 't') return false;
-  const View view = with_query(change, {}, statement);
+bool needs_temporary_relations(SchemaChange& change, const View& view) {
   return std::ranges::any_of(view.needs(), [&](Oid oid) {
     const Object* needed = find_object_with_oid(change.catalog(), oid);
-    return needed != nullptr && needed->schema == temporary;
+    return needed != nullptr && needed->schema == change.runtime.temporary_schema;
   });
+}
+
+bool reads_temporary_relations(SchemaChange& change, const PgQuery__ViewStmt& statement) {
+  return change.runtime.temporary_schema != 0 && *statement.view->relpersistence != 't' &&
+         needs_temporary_relations(change, with_query(change, {}, statement));
 }
 
 void create(SchemaChange& change, const Node& node) {
@@ -318,17 +323,52 @@ std::optional<Definition> view_statement(Runtime& runtime, const Node& statement
                   statement.rename_stmt->relation, rename);
 }
 
+Oid define_materialized_view(SchemaChange& change, const PgQuery__CreateTableAsStmt& statement) {
+  const PgQuery__IntoClause& into = *statement.into;
+  refuse_other_fields(into.base, {"rel", "col_names", "options", "on_commit", "skip_data"});
+  check_storage_options(NODES(into, options), true);
+  require_upgraded_shard(change.runtime, "a materialized view");
+  PgQuery__ViewStmt as_view = PG_QUERY__VIEW_STMT__INIT;
+  as_view.view = into.rel;
+  as_view.aliases = into.col_names;
+  as_view.n_aliases = into.n_col_names;
+  as_view.query = statement.query;
+  std::vector<OutputColumn> outputs;
+  View view = with_query(change, {}, as_view, &outputs);
+
+  std::optional<Table> table = new_table(change, *into.rel, into.on_commit, statement.if_not_exists != 0);
+  if (!table) return 0;
+  if (table->persistence != Persistence::kPermanent || needs_temporary_relations(change, view))
+    throw unsupported("a materialized view that is unlogged or temporary, or reads temporary relations,");
+  static_cast<Object&>(view) = static_cast<const Object&>(*table);
+  view.materialized = table->materialized = true;
+  view.rule_oid = change.new_oid();
+  table->unpopulated = into.skip_data != 0;
+  TableEditor editor(change, *std::move(table));
+  for (std::size_t i = 0; i < outputs.size(); ++i)
+    editor.add_plain_column(view.columns[i].name, {outputs[i].type, outputs[i].domain});
+  editor.save();
+  change.save(view);
+  return view.oid;
+}
+
 void drop_view(SchemaChange& change, Oid view) {
   for (std::vector<Oid> doomed{view}; !doomed.empty();) {
     const Oid oid = doomed.back();
     doomed.pop_back();
     const SchemaChange::Round round(change);
     change.lock(oid, txn::LockMode::kExclusive);
-    const View* now = find_view(change.catalog(), oid);
-    if (now == nullptr) continue;
+    if (!change.catalog().views.contains(oid)) continue;
+    const View* now = change.catalog().views.at(oid).get();
     change.runtime.notice(kSuccess, fmt::format("drop cascades to view {}", now->name));
-    change.release(now->schema, now->name);
-    change.erase(*now);
+    if (const Table* rows = change.catalog().find_table(oid)) {
+      change.runtime.require_unused(*rows, "DROP MATERIALIZED VIEW");
+      change.drop_tree(rows->tree, rows->name);
+      erase_table(change, *rows);
+    } else {
+      change.release(now->schema, now->name);
+      change.erase(*now);
+    }
     for (const auto& [other, reader] : change.catalog().views) {
       if (reader->needs().contains(oid)) doomed.push_back(other);
     }

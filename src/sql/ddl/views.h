@@ -12,6 +12,9 @@ namespace tideline::sql {
 // Nothing for a statement on anything else.
 [[nodiscard]] std::optional<Definition> view_statement(Runtime& runtime, const Node& statement);
 
+// It has no rows yet. Gives its oid, or 0 if the name is taken and that is allowed.
+[[nodiscard]] Oid define_materialized_view(SchemaChange& change, const PgQuery__CreateTableAsStmt& statement);
+
 // These two drop the views with `cascade`, and otherwise throw 2BP01. `name` is such as "table t".
 void release_views(SchemaChange& change, Oid relation_or_key, const std::string& name, bool cascade);
 void release_views_of_column(SchemaChange& change, const Table& table, std::uint16_t column, bool cascade);

@@ -69,6 +69,13 @@ struct TransactionMode {
   [[nodiscard]] bool in_past() const { return !as_of.empty(); }
 };
 
+struct ListedCursor {
+  std::string name;
+  std::string statement;
+  bool is_holdable = false;
+  std::int64_t created_at = 0;
+};
+
 class Runtime final : public Environment {
  public:
   Runtime(Services& services, Client& client, std::uint32_t session, std::string database,
@@ -253,6 +260,7 @@ class Runtime final : public Environment {
   std::shared_ptr<Notifier> notifier;  // Once it has needed one.
   Oid temporary_schema = 0;  // Once it has needed one. A rollback or DISCARD may have removed it since.
   std::function<bool(Oid table)> has_cursor_on;
+  std::function<std::vector<ListedCursor>()> list_cursors;
   StatementRunner* runner = nullptr;
   std::map<std::pair<Oid, Oid>, std::weak_ptr<const routine::Program>>
       recent_programs;              // See routine/programs.h.

@@ -139,7 +139,8 @@ QueryPtr plan_copied_rows(Planning planning, const PgQuery__CopyStmt& copy) {
       throw SqlError(sqlstate::kFeatureNotSupported, "COPY query must have a RETURNING clause");
     return std::move(planned.query);
   }
-  const Table& table = find_table(planning.execution.runtime(), *planning.execution.catalog, *copy.relation);
+  const Table& table =
+      find_stored_rows(planning.execution.runtime(), *planning.execution.catalog, *copy.relation);
   if (table.is_partitioned()) {
     throw SqlError(sqlstate::kWrongObjectType, "cannot copy from partitioned table \"{}\"", table.name)
         .with_hint("Try the COPY (SELECT ...) TO variant.");

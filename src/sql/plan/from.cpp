@@ -139,7 +139,7 @@ class FromBinder {
     const RelationName* found = runtime.resolve(catalog, name.schemaname, name.relname);
     if (found != nullptr && (found->kind == RelationKind::kSequence || found->kind == RelationKind::kView))
       return found->oid;
-    return find_table(runtime, catalog, name).oid;
+    return find_stored_rows(runtime, catalog, name).oid;
   }
 
   Relation& add_stored(Oid oid) {

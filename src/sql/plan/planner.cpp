@@ -17,11 +17,18 @@ void Planning::use(const Object& table, txn::LockMode mode, Privileges needed) c
   // A rewrite changes the catalog, so every later statement of its transaction is planned anew.
   const Table* stored = defines_view ? nullptr : execution.catalog->find_table(table.oid);
   if (stored != nullptr) execution.runtime().require_rows_of_snapshot(*stored);
+  if (stored != nullptr && stored->unpopulated) {
+    throw SqlError(sqlstate::kNotInPrerequisiteState, "materialized view \"{}\" has not been populated",
+                   table.name)
+        .with_hint("Use the REFRESH MATERIALIZED VIEW command.");
+  }
   execution.tables.push_back({&table, mode});
 }
 
 const PgQuery__IntoClause* into_clause_of(const Node& statement) {
-  if (NODE_IS(statement, CREATE_TABLE_AS_STMT)) return statement.create_table_as_stmt->into;
+  if (NODE_IS(statement, CREATE_TABLE_AS_STMT) &&
+      statement.create_table_as_stmt->objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
+    return statement.create_table_as_stmt->into;
   if (!NODE_IS(statement, SELECT_STMT)) return nullptr;
   const PgQuery__SelectStmt* first = statement.select_stmt;
   while (first->larg != nullptr) first = first->larg;
@@ -70,7 +77,7 @@ SqlError undefined_relation(const PgQuery__RangeVar& name) {
       .at(name.location);
 }
 
-const Table& find_table(const Runtime& runtime, const Catalog& catalog, const PgQuery__RangeVar& name) {
+const Table& find_stored_rows(const Runtime& runtime, const Catalog& catalog, const PgQuery__RangeVar& name) {
   check_relation_name(runtime, name);
   const RelationName* found = runtime.resolve(catalog, name.schemaname, name.relname);
   if (found == nullptr) {
@@ -83,6 +90,13 @@ const Table& find_table(const Runtime& runtime, const Catalog& catalog, const Pg
     throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a table", name.relname).at(name.location);
   }
   return *catalog.find_table(found->oid);
+}
+
+const Table& find_table(const Runtime& runtime, const Catalog& catalog, const PgQuery__RangeVar& name) {
+  const Table& table = find_stored_rows(runtime, catalog, name);
+  if (!table.materialized) return table;
+  throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is a materialized view, not a table", name.relname)
+      .at(name.location);
 }
 
 std::vector<std::uint16_t> find_columns(const Table& table, const std::vector<std::string>& names) {

@@ -71,6 +71,9 @@ void check_relation_name(const Runtime& runtime, const PgQuery__RangeVar& name);
 // A user's table. Throws 42P01, or 42809 for another kind of relation.
 [[nodiscard]] const Table& find_table(const Runtime& runtime, const Catalog& catalog,
                                       const PgQuery__RangeVar& name);
+// The same, or a materialized view.
+[[nodiscard]] const Table& find_stored_rows(const Runtime& runtime, const Catalog& catalog,
+                                            const PgQuery__RangeVar& name);
 
 // Those that an INSERT or a COPY lists; all for an empty list.
 [[nodiscard]] std::vector<std::uint16_t> find_columns(const Table& table,

@@ -264,6 +264,8 @@ void SelectClauses::bind_locks() {
 void SelectClauses::lock(Relation& relation) {
   if (relation.is_subquery) throw unsupported("FOR UPDATE over a subquery in FROM");
   if (relation.table == nullptr || std::ranges::count(locks_, &relation) > 0) return;
+  if (relation.table->materialized)
+    throw SqlError(sqlstate::kWrongObjectType, "cannot lock rows in materialized view \"{}\"", relation.name);
   if (relation.nullable) throw unsupported("FOR UPDATE on the nullable side of an outer join");
   scope_.planning.use(*relation.table, txn::LockMode::kWrite, privilege::kUpdate);
   std::string_view& action = scope_.planning.execution.write_action;

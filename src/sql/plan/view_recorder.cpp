@@ -344,6 +344,18 @@ bool ViewRecorder::means_the_same(const ViewRecorder& other) const {
          std::ranges::equal(std::views::values(literals_), std::views::values(other.literals_), same_values);
 }
 
+namespace {
+
+// Whether all that follows a WITH is DATA or NO DATA.
+bool ends_with_data(Tokens rest) {
+  std::string word = lowercase(rest.next());
+  if (word == "no") word = lowercase(rest.next());
+  const std::string_view end = rest.next();
+  return word == "data" && (end.empty() || end == ";");
+}
+
+}  // namespace
+
 std::string_view query_of_view(std::string_view statement, const PgQuery__ViewStmt& create) {
   Tokens tokens(statement.substr(create.view->location));
   for (std::string_view token = tokens.next(), before; !token.empty();
@@ -352,8 +364,10 @@ std::string_view query_of_view(std::string_view statement, const PgQuery__ViewSt
   }
   const std::string_view first = tokens.next();
   std::string_view last = first;
-  for (std::string_view token = tokens.next(); !token.empty() && token != ";"; token = tokens.next())
+  for (std::string_view token = tokens.next(); !token.empty() && token != ";"; token = tokens.next()) {
+    if (last != "." && lowercase(token) == "with" && ends_with_data(tokens)) break;
     last = token;
+  }
   return {first.data(), last.data() + last.size()};
 }
 

@@ -164,9 +164,14 @@ std::string view_query(const View& view, Runtime& runtime) {
 }
 
 std::string view_definition(const View& view, Runtime& runtime) {
-  if (!view.names_columns) return view_query(view, runtime);
+  // Those of a materialized view are renamed in its table.
+  const std::vector<MentionedColumn> columns = columns_of(runtime.catalog(), view.oid);
+  if (!view.names_columns &&
+      std::ranges::equal(columns, view.columns, {}, &MentionedColumn::name, &ViewColumn::name))
+    return view_query(view, runtime);
   std::vector<std::string> names;
-  for (const ViewColumn& column : view.columns) names.push_back(quote_identifier(column.name));
+  names.reserve(columns.size());
+  for (const MentionedColumn& column : columns) names.push_back(quote_identifier(column.name));
   return fmt::format("SELECT {0} FROM ({1}) AS query ({0})", fmt::join(names, ", "),
                      view_query(view, runtime));
 }

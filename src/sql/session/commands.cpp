@@ -9,6 +9,7 @@
 #include "sql/exec/operators.h"
 #include "sql/replication_slots.h"
 #include "sql/routine/calls.h"
+#include "sql/session/materialized_views.h"
 #include "sql/session/table_from_query.h"
 #include "sql/types/interval.h"
 #include "sql/types/text.h"
@@ -373,6 +374,10 @@ std::string Commands::run(Portal& portal, bool among_others) {
                       "SET CONSTRAINTS can only be used in transaction blocks");
       set_constraints(runtime_, *node.constraints_set_stmt);
       return "SET CONSTRAINTS";
+    case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
+      return create_materialized_view(runtime_, *node.create_table_as_stmt);
+    case PG_QUERY__NODE__NODE_REFRESH_MAT_VIEW_STMT:
+      return refresh_materialized_view(runtime_, *node.refresh_mat_view_stmt);
     case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
       truncate_tables(runtime_, *node.truncate_stmt);
       return "TRUNCATE TABLE";
@@ -477,6 +482,7 @@ void Commands::declare(const Portal& portal, const PgQuery__DeclareCursorStmt& s
                                    std::make_shared<Prepared>(portal.prepared->script, statement.query));
   cursor.prepared->parameters = portal.prepared->parameters;
   cursor.prepared->is_cursor = true;
+  cursor.prepared->text = portal.prepared->text;
   for (const Value value : portal.parameters) cursor.parameters.push_back(value.copy_to(cursor.arena));
   cursor.start();
   cursor.outlives_commit = holds;

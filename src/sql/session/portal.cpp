@@ -176,6 +176,7 @@ Portal& Portals::create(std::string_view name, std::shared_ptr<Prepared> prepare
     MemoryCharge charge(runtime_.memory, sizeof(Portal) + name.size());
     const auto [entry, created] = named_.try_emplace(std::string(name), runtime_);
     if (!created) throw SqlError(sqlstate::kDuplicateCursor, "cursor \"{}\" already exists", name);
+    entry->second.created_at = runtime_.statement_time;
     portal = &entry->second;
     portal->memory = std::move(charge);
   }
@@ -183,6 +184,14 @@ Portal& Portals::create(std::string_view name, std::shared_ptr<Prepared> prepare
   portal->prepared = std::move(prepared);
   portal->serial = next_serial_++;
   return *portal;
+}
+
+std::vector<ListedCursor> Portals::list() const {
+  std::vector<ListedCursor> all;
+  all.reserve(named_.size());
+  for (const auto& [name, portal] : named_)
+    all.push_back({name, std::string(portal.prepared->text), portal.outlives_commit, portal.created_at});
+  return all;
 }
 
 Portal& Portals::find(std::string_view name, std::string_view kind) {

@@ -49,7 +49,8 @@ class Portal {
   std::vector<Value> parameters;
   Arena arena;  // For the parameters.
   std::vector<WireFormat> formats;
-  std::uint64_t serial = 0;  // Rises in the order of creation.
+  std::uint64_t serial = 0;     // Rises in the order of creation.
+  std::int64_t created_at = 0;  // Of one that has a name.
   std::string_view finished_tag;
   // Of its steps so far, for pg_stat_statements.
   std::uint64_t rows_counted = 0;
@@ -79,6 +80,7 @@ class Portals {
  public:
   explicit Portals(Runtime& runtime) : runtime_(runtime), unnamed_(runtime) {
     runtime.has_cursor_on = [this](Oid table) { return has_cursor_on(table); };
+    runtime.list_cursors = [this] { return list(); };
   }
   Portals(const Portals&) = delete;
   Portals& operator=(const Portals&) = delete;
@@ -104,6 +106,7 @@ class Portals {
  private:
   bool defers_closing(const Portal& portal);
   [[nodiscard]] bool has_cursor_on(Oid table) const;
+  [[nodiscard]] std::vector<ListedCursor> list() const;
 
   Runtime& runtime_;
   Portal unnamed_;

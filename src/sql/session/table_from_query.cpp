@@ -3,9 +3,8 @@
 #include "sql/exec/table_writer.h"
 
 namespace tideline::sql {
-namespace {
 
-std::uint64_t fill(Runtime& runtime, Oid oid, Portal& rows) {
+std::uint64_t fill_table(Runtime& runtime, Oid oid, Portal& rows) {
   const EventQueue::InUse in_use(runtime.events, {{oid}});
   Execution execution(runtime);
   execution.snapshot = runtime.take_snapshot();
@@ -15,17 +14,16 @@ std::uint64_t fill(Runtime& runtime, Oid oid, Portal& rows) {
     writer.flush([&](std::size_t, const txn::BatchWrite& write) { writer.insert_deferred(write); });
   };
 
+  const bool defers = writer.can_defer_inserts();
   std::uint64_t count = 0;
   for (rows.resume(); const Value* row = rows.next(); ++count) {
-    writer.defer_insert(row);
+    defers ? writer.defer_insert(row) : writer.insert(row);
     if (writer.wants_flush()) flush();
   }
   flush();
   writer.finish_deferred();
   return count;
 }
-
-}  // namespace
 
 TableFromQuery::TableFromQuery(const Node& statement) : into_(*into_clause_of(statement)), query_(statement) {
   if (NODE_IS(statement, SELECT_STMT)) {
@@ -35,7 +33,6 @@ TableFromQuery::TableFromQuery(const Node& statement) : into_(*into_clause_of(st
     return;
   }
   const PgQuery__CreateTableAsStmt& create = *statement.create_table_as_stmt;
-  if (create.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) throw unsupported("a materialized view");
   if (!NODE_IS(*create.query, SELECT_STMT) || !is_plannable(*create.query))
     throw unsupported("CREATE TABLE AS with anything but a query");
   refuse_other_fields(into_.base, {"rel", "col_names", "options", "on_commit", "skip_data"});
@@ -84,7 +81,8 @@ std::string TableFromQuery::run(Runtime& runtime, const Portal& portal) const {
     return tag;
   }
   rows.start();
-  return fmt::format("SELECT {}", fill(runtime, create(runtime, rows.plan().statement.query->columns), rows));
+  return fmt::format("SELECT {}",
+                     fill_table(runtime, create(runtime, rows.plan().statement.query->columns), rows));
 }
 
 }  // namespace tideline::sql

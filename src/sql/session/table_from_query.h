@@ -6,6 +6,9 @@
 
 namespace tideline::sql {
 
+// Inserts what a started query gives, and counts it.
+std::uint64_t fill_table(Runtime& runtime, Oid oid, Portal& rows);
+
 class TableFromQuery {
  public:
   // The statement must have an into_clause_of(), and outlive this.

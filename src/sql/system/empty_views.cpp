@@ -48,7 +48,6 @@ constexpr auto kEmptyViews = std::to_array<EmptyView>({
     {3592, "pg_shseclabel", "oid: objoid classoid text: provider label"},
     {6243, "pg_parameter_acl", "oid: oid text: parname _text: paracl"},
     {12006, "pg_seclabels", "oid: objoid classoid int4: objsubid text: provider label"},
-    {12007, "pg_matviews", "name: schemaname matviewname matviewowner text: definition"},
 });
 
 }  // namespace

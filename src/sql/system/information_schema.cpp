@@ -77,7 +77,7 @@ template <char... Kinds>
 std::vector<Relation> visible_relations(const Catalog& catalog, Environment& environment) {
   std::vector<Relation> all = relations_of_kind<Kinds...>(catalog, environment);
   std::erase_if(all, [&](Relation r) {
-    return !may_see(catalog, environment, r->object) ||
+    return is_materialized(r) || !may_see(catalog, environment, r->object) ||
            (is_temporary_schema(catalog, r->schema) && r->schema != environment.session().temporary_schema);
   });
   return all;

@@ -41,7 +41,9 @@ class Lister {
     for (const auto& [oid, routine] : catalog_.routines) describe(oid, kPgProcOid, routine->comment);
     for (const auto& [oid, table] : catalog_.tables) add_table(*table);
     for (const auto& [oid, sequence] : catalog_.sequences) add_sequence(*sequence);
-    for (const auto& [oid, view] : catalog_.views) add_view(*view);
+    for (const auto& [oid, view] : catalog_.views) {
+      if (!view->materialized) add_view(*view);
+    }
     for (const SystemView& view : system_views()) {
       ListedRelation& relation =
           all_.relations[view.oid] = {view.oid, view.name, 'v', view.schema, all_.system_owner};

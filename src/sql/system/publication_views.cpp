@@ -169,7 +169,7 @@ Value replica_identity_index(const Call& call) {
 
 Value is_publishable(const Call& call) {
   const ListedRelation* relation = relation_with_oid(call.environment().catalog(), call.oid(0));
-  return relation != nullptr ? Value::boolean(relation->kind == 'r') : Value();
+  return relation != nullptr ? Value::boolean(relation->kind == 'r' && !is_materialized(relation)) : Value();
 }
 
 }  // namespace

@@ -28,7 +28,14 @@ bool has_triggers(Relation r) {
          !(r->table->triggers.empty() && r->table->foreign_keys.empty() && r->table->children.empty());
 }
 
+std::vector<Relation> plain_tables(const Catalog& catalog, Environment& environment) {
+  std::vector<Relation> all = relations_of_kind<'r'>(catalog, environment);
+  std::erase_if(all, is_materialized);
+  return all;
+}
+
 char kind_of(Relation r) {
+  if (is_materialized(r)) return 'm';
   if (!is_partitioned(*r)) return r->kind;
   return r->kind == 'r' ? 'p' : 'I';
 }
@@ -70,7 +77,7 @@ SystemView pg_class() {
       .column("relfilenode", kOid, file_number_of)
       .column("relhasindex", kBool, has_indexes)
       .column("relhastriggers", kBool, has_triggers)
-      .column("relhasrules", kBool, [](Relation r) { return r->kind == 'v'; })
+      .column("relhasrules", kBool, [](Relation r) { return r->kind == 'v' || is_materialized(r); })
       .column("relnatts", kInt2, [](Relation r) { return r->attributes.size(); })
       .column("relchecks", kInt2, [](Relation r) { return r->kind == 'r' ? r->table->checks.size() : 0; })
       .column("relpersistence", kChar,
@@ -96,7 +103,8 @@ SystemView pg_class() {
       .column("relhassubclass", kBool,
               [](Relation r, const Reader& reader) { return !partitions_of(reader.catalog, *r).empty(); })
       .column("relispartition", kBool, [](Relation r) { return parent_of(*r) != 0; })
-      .column("relispopulated", kBool, true)
+      .column("relispopulated", kBool,
+              [](Relation r) { return !is_materialized(r) || !r->table->unpopulated; })
       .column("reloptions", array_of(kText), Value())
       .column("relpartbound", kText,
               [](Relation r) { return only_if(r->kind == 'r' && parent_of(*r) != 0, kPartitionBound); })
@@ -298,7 +306,7 @@ SystemView pg_description() {
 }
 
 SystemView pg_tables() {
-  return ViewBuilder<Relation>(12001, "pg_tables", relations_of_kind<'r'>)
+  return ViewBuilder<Relation>(12001, "pg_tables", plain_tables)
       .column("schemaname", kName, schema_of)
       .column("tablename", kName, &ListedRelation::name)
       .column("tableowner", kName, owner_of)

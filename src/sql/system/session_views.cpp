@@ -1,4 +1,4 @@
-// The views of settings and advisory locks.
+// The views of settings, cursors and advisory locks.
 #include "sql/exec/runtime.h"
 #include "sql/system/view_builder.h"
 
@@ -18,6 +18,19 @@ SystemView pg_settings() {
       .column("setting", kText,
               [=](R r) { return is_time(r) ? std::to_string(parse_milliseconds(r.name, r.value)) : r.value; })
       .column("unit", kText, [=](R r) { return only_if(is_time(r), "ms"); })
+      .build();
+}
+
+SystemView pg_cursors() {
+  const auto cursors = [](const Catalog&, Environment& environment) {
+    return environment.session().list_cursors();
+  };
+  return ViewBuilder<ListedCursor>(12023, "pg_cursors", cursors)
+      .column("name", kText, &ListedCursor::name)
+      .column("statement", kText, &ListedCursor::statement)
+      .column("is_holdable", kBool, &ListedCursor::is_holdable)
+      .columns({"is_binary", "is_scrollable"}, kBool, false)
+      .column("creation_time", kTimestampTz, &ListedCursor::created_at)
       .build();
 }
 
@@ -47,7 +60,7 @@ SystemView pg_locks() {
 }  // namespace
 
 void add_session_views(std::vector<SystemView>& views) {
-  for (const auto view : {pg_settings, pg_locks}) views.push_back(view());
+  for (const auto view : {pg_settings, pg_cursors, pg_locks}) views.push_back(view());
 }
 
 }  // namespace tideline::sql

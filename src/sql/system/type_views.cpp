@@ -169,6 +169,7 @@ SystemView pg_collation() {
       .column("collname", kName, &Named::second)
       .column("collnamespace", kOid, kCatalogSchemaOid)
       .column("collowner", kOid, system_owner)
+      .column("collisdeterministic", kBool, true)
       .column("collencoding", kInt4, -1)
       .build();
 }

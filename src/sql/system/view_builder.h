@@ -120,6 +120,10 @@ std::vector<const ListedRelation*> relations_of_kind(const Catalog& catalog, Env
   return all;
 }
 
+[[nodiscard]] inline bool is_materialized(const ListedRelation* relation) {
+  return relation->kind == 'r' && relation->table->materialized;
+}
+
 struct RelationAttribute {
   const ListedRelation& relation;
   const Attribute& attribute;
