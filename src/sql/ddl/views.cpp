@@ -372,6 +372,7 @@ void drop_view(SchemaChange& change, Oid view) {
     for (const auto& [other, reader] : change.catalog().views) {
       if (reader->needs().contains(oid)) doomed.push_back(other);
     }
+    release_routines(change, oid, "view " + now->name, true);
   }
 }
 

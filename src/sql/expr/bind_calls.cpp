@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/expr/composites.h"
 #include "sql/expr/function.h"
 #include "sql/expr/node_binder.h"
 #include "sql/parser/nodes.h"
@@ -132,7 +133,7 @@ ExprPtr NodeBinder::built_in_call(const PgQuery__FuncCall& node, std::span<const
   }
   // Dumps put an extension's functions in a schema, and pgcrypto has a gen_random_uuid too.
   if (!built_in_name({node.funcname, node.n_funcname}, binder_.environment_, node.location) &&
-      extension_of(name).empty() && name != "gen_random_uuid") {
+      extension_of(name).empty() && name != "gen_random_uuid" && name != kExpandArray) {
     if (name.starts_with("_pg_")) throw unsupported(fmt::format("function {}", name), node.location);
     throw SqlError(sqlstate::kUndefinedFunction, "function {}.{} does not exist",
                    node.funcname[0]->string->sval, name)

@@ -366,8 +366,10 @@ ExprPtr NodeBinder::indirection(ExprPtr whole, ParsedNodes steps) {
     if (steps[0]->node_case == PG_QUERY__NODE__NODE_A_STAR)
       throw unsupported("expanding a row here", whole->location);
     const std::size_t subscripts = std::ranges::find_if_not(steps, is_subscript) - steps.begin();
+    const bool is_passed_on = whole->kind == ExprKind::kColumn && whole->type.id == kRecord;
+    const ExprPtr source = is_passed_on ? binder_.scope_.source_of(*whole) : nullptr;
     whole = subscripts > 0 ? subscript(whole, steps.first(subscripts))
-                           : select_field(whole, steps[0]->string->sval, binder_.environment_);
+                           : select_field(whole, steps[0]->string->sval, binder_.environment_, source);
     steps = steps.subspan(std::max<std::size_t>(subscripts, 1));
   }
   return whole;

@@ -81,6 +81,8 @@ class Scope {
   [[nodiscard]] virtual bool has_column(const PgQuery__ColumnRef& /*name*/) const { return false; }
   // Nothing if the name stands for something else.
   virtual std::optional<RowFields> whole_row(const PgQuery__ColumnRef& /*name*/) { return std::nullopt; }
+  // What a subquery in FROM computes for this column. Null if that is not known.
+  [[nodiscard]] virtual ExprPtr source_of(const Expr& /*column*/) const { return nullptr; }
   virtual BoundSubquery subquery(const PgQuery__Node& select, int location);
   // Once it has been read as its type.
   virtual void record_literal(const Expr& /*constant*/, std::string_view /*written*/) {}

@@ -92,8 +92,9 @@ ExprPtr select_field(ExprPtr row, const CompositeField& field, std::size_t place
                  .function = &function});
 }
 
-ExprPtr select_field(const ExprPtr& row, std::string_view name, Environment& environment) {
-  const std::vector<CompositeField> fields = require_fields(*row, environment);
+ExprPtr select_field(const ExprPtr& row, std::string_view name, Environment& environment,
+                     const ExprPtr& source) {
+  const std::vector<CompositeField> fields = require_fields(source ? *source : *row, environment);
   const auto found = std::ranges::find(fields, name, &CompositeField::name);
   if (found != fields.end()) return select_field(row, *found, found - fields.begin(), fields.size());
   throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" not found in data type {}", name,
@@ -104,6 +105,8 @@ ExprPtr select_field(const ExprPtr& row, std::string_view name, Environment& env
 std::optional<std::vector<CompositeField>> known_fields(const Expr& row, Environment& environment) {
   if (row.type.id != kRecord) return environment.fields_of_type(row.type.id);
   std::vector<CompositeField> fields;
+  if (function_name(row) == kExpandArray)
+    fields = {{"x", info_of(row.args[0]->type.id).element}, {"n", kInt4}};
   if (calls_routine(row)) {
     const Routine& routine = require_routine(environment.catalog(), row.index);
     fields = instance_of(routine, settled_type(routine, row.args)).outputs();

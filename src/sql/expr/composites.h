@@ -11,12 +11,16 @@ namespace tideline::sql {
 inline constexpr std::string_view kMakeRow = "MAKE ROW";
 inline constexpr std::string_view kSelectField = "SELECT FIELD";
 inline constexpr std::string_view kAllFields = "ALL FIELDS";
+// Of information_schema. It gives a row for each element: its value `x`, and its place `n`.
+inline constexpr std::string_view kExpandArray = "_pg_expandarray";
 
 [[nodiscard]] ExprPtr make_row(TypeId type, const RowFields& row, int location = -1);
 // A record must have `count` fields, and this one in its place.
 [[nodiscard]] ExprPtr select_field(ExprPtr row, const CompositeField& field, std::size_t place,
                                    std::size_t count);
-[[nodiscard]] ExprPtr select_field(const ExprPtr& row, std::string_view name, Environment& environment);
+// The fields are those of `source`, if `row` only passes that on.
+[[nodiscard]] ExprPtr select_field(const ExprPtr& row, std::string_view name, Environment& environment,
+                                   const ExprPtr& source = nullptr);
 // Nothing for a record whose fields only its value tells.
 [[nodiscard]] std::optional<std::vector<CompositeField>> known_fields(const Expr& row,
                                                                       Environment& environment);

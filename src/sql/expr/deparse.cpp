@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/exec/runtime.h"
 #include "sql/expr/composites.h"
 #include "sql/expr/function.h"
 #include "sql/expr/quantified.h"
@@ -10,6 +11,13 @@
 
 namespace tideline::sql {
 namespace {
+
+// Tools compare a default's text with their own, and drop or replace one that differs.
+bool searches_public(const FormatContext& names) {
+  const auto* session = dynamic_cast<const Runtime*>(&names);
+  return session != nullptr &&
+         std::ranges::count(session->search_path(*session->shared_catalog(), false), kPublicSchemaOid) > 0;
+}
 
 using enum ExprKind;
 
@@ -153,7 +161,7 @@ class Deparser {
       return fmt::format("({})::{}", text(*node.args[0]),
                          to_text(TypeId::kRegtype, node.args[1]->constant.get(), *names_));
     }
-    if (!node.function->extension.empty() && names_ != nullptr)
+    if (!node.function->extension.empty() && names_ != nullptr && !searches_public(*names_))
       return fmt::format("public.{}({})", name, list(node));
     if (name == kArraySlice) {
       const auto bound = [&](std::size_t i) {

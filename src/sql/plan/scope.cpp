@@ -491,6 +491,14 @@ void QueryScope::record_routine(const PgQuery__FuncCall& call, Oid routine) {
   if (planning.view_recorder != nullptr) planning.view_recorder->record_routine(call, routine);
 }
 
+ExprPtr QueryScope::source_of(const Expr& column) const {
+  const QueryScope* level = this;
+  for (std::uint16_t up = 0; up < column.levels_up; ++up) level = level->parent_;
+  const Relation* from = level->relation_of(column.index);
+  const BoundSelect* select = from != nullptr && from->derived ? from->derived->as_select() : nullptr;
+  return select != nullptr ? select->output(column.index - from->first) : nullptr;
+}
+
 BoundSubquery QueryScope::subquery(const Node& select, int /*location*/) {
   Execution& execution = planning.execution;
   const std::uint64_t effects = execution.effects;

@@ -156,6 +156,7 @@ class QueryScope final : public Scope {
   [[nodiscard]] std::optional<Oid> fixed_routine(int location) const override;
   void record_routine(const PgQuery__FuncCall& call, Oid routine) override;
   BoundSubquery subquery(const Node& select, int location) override;
+  [[nodiscard]] ExprPtr source_of(const Expr& column) const override;
   void record_literal(const Expr& constant, std::string_view written) override;
   void allow_aggregate(int location) override;
   void allow_set_call(int location) override;

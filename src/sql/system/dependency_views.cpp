@@ -150,8 +150,14 @@ struct Extension {
   std::string_view version;
 };
 
+std::vector<Extension> all_extensions(const Catalog& /*catalog*/, Environment& /*environment*/) {
+  return {{UINT32_MAX, kPgcrypto, "1.4"},
+          {UINT32_MAX - 1, kUuidOssp, "1.1"},
+          {UINT32_MAX - 2, "pg_stat_statements", "1.12"}};
+}
+
 // Those whose functions a definition uses: PostgreSQL could not load a dump of it otherwise.
-std::vector<Extension> extensions_in_use(const Catalog& catalog, Environment& /*environment*/) {
+std::vector<Extension> extensions_in_use(const Catalog& catalog, Environment& environment) {
   std::vector<const StoredExpr*> stored = expressions_of_domains(catalog);
   for (const auto& [oid, table] : catalog.tables)
     std::ranges::copy(expressions_of(*table), std::back_inserter(stored));
@@ -178,9 +184,18 @@ std::vector<Extension> extensions_in_use(const Catalog& catalog, Environment& /*
         used.insert(extension_of(lowercase(before)));
     }
   }
-  std::vector<Extension> all = {{UINT32_MAX, kPgcrypto, "1.4"}, {UINT32_MAX - 1, kUuidOssp, "1.1"}};
+  std::vector<Extension> all = all_extensions(catalog, environment);
   std::erase_if(all, [&](const Extension& extension) { return !used.contains(extension.name); });
   return all;
+}
+
+SystemView pg_available_extensions() {
+  return ViewBuilder<Extension>(12025, "pg_available_extensions", all_extensions)
+      .column("name", kName, &Extension::name)
+      .column("default_version", kText, &Extension::version)
+      .column("installed_version", kText, &Extension::version)
+      .column("comment", kText, Value())
+      .build();
 }
 
 SystemView pg_extension() {
@@ -200,7 +215,7 @@ SystemView pg_extension() {
 }  // namespace
 
 void add_dependency_views(std::vector<SystemView>& views) {
-  for (const auto view : {pg_depend, pg_extension}) views.push_back(view());
+  for (const auto view : {pg_depend, pg_extension, pg_available_extensions}) views.push_back(view());
 }
 
 }  // namespace tideline::sql

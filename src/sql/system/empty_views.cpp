@@ -16,6 +16,8 @@ constexpr auto kEmptyViews = std::to_array<EmptyView>({
     {3256, "pg_policy",
      "oid: oid polrelid name: polname char: polcmd bool: polpermissive _oid: polroles text: polqual "
      "polwithcheck"},
+    {12024, "pg_policies",
+     "name: schemaname tablename policyname text: permissive _name: roles text: cmd qual with_check"},
     {3381, "pg_statistic_ext",
      "oid: oid stxrelid stxnamespace stxowner name: stxname int2: stxstattarget _char: stxkind"},
     {3541, "pg_range", "oid: rngtypid rngsubtype rngmultitypid rngcollation rngsubopc"},

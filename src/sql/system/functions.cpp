@@ -141,6 +141,11 @@ Value find_by_name(const Call& call) {
   }
 }
 
+Value last_sequence_value(const Call& call) {
+  const auto state = sequence_state(call.environment(), call.oid(0));
+  return state && state->called ? Value::integer(state->last) : Value();
+}
+
 Value sequence_field(const Call& call) {
   const std::optional<txn::SequenceState> state = sequence_state(call.environment(), call.oid(0));
   if (!state) return {};
@@ -251,6 +256,7 @@ void add_catalog_functions(FunctionTable& table) {
   table.add_record("pg_get_sequence_data", {kRegclass}, Volatility::kVolatile,
                    {{.name = "last_value", .result = kInt8, .body = sequence_field},
                     {.name = "is_called", .result = kBool, .body = sequence_field}});
+  table.add("pg_sequence_last_value", {kRegclass}, kInt8, last_sequence_value).changing();
   table.add_record("pg_options_to_table", {array_of(kText)}, Volatility::kStable,
                    {{.name = "option_name", .result = kText, .open = option_parts},
                     {.name = "option_value", .result = kText, .open = option_parts}});

@@ -327,6 +327,17 @@ SystemView pg_statio_all_tables() {
       .build();
 }
 
+// Likewise. Drizzle lists a table's indexes through it.
+SystemView pg_stat_user_indexes() {
+  return ViewBuilder<Relation>(12026, "pg_stat_user_indexes", relations_of_kind<'i'>)
+      .column("relid", kOid, [](Relation r) { return r->table->oid; })
+      .column("indexrelid", kOid, &ListedRelation::oid)
+      .column("schemaname", kName, schema_of)
+      .column("relname", kName, [](Relation r) { return r->table->name; })
+      .column("indexrelname", kName, &ListedRelation::name)
+      .build();
+}
+
 SystemView pg_indexes() {
   return ViewBuilder<Relation>(12002, "pg_indexes", relations_of_kind<'i'>)
       .column("schemaname", kName, schema_of)
@@ -363,8 +374,9 @@ ViewValue granted_on(const Catalog& catalog, char kind, const Object* object) {
 }
 
 void add_relation_views(std::vector<SystemView>& views) {
-  for (const auto view : {pg_class, pg_attribute, pg_attrdef, pg_index, pg_constraint, pg_sequence,
-                          pg_sequences, pg_description, pg_tables, pg_statio_all_tables, pg_indexes}) {
+  for (const auto view :
+       {pg_class, pg_attribute, pg_attrdef, pg_index, pg_constraint, pg_sequence, pg_sequences,
+        pg_description, pg_tables, pg_statio_all_tables, pg_stat_user_indexes, pg_indexes}) {
     views.push_back(view());
   }
 }

@@ -14,7 +14,7 @@ namespace {
 constexpr int kSignificantDigits = 16;
 constexpr int kMaxResultScale = 1000;
 constexpr int kMaxExponent = 6000;  // Of e.
-constexpr int kHalvings = 32;       // Of an argument, so that its series is short.
+constexpr int kHalvings = 16;       // Of an argument, so that its series is short.
 
 // For a result of about ten to the `weight`.
 int scale_for(int weight, int least) {
@@ -25,7 +25,7 @@ mp_bitcnt_t bits_for(int digits) {
   constexpr int kMostDigits = 5000;  // Such work cannot be cancelled.
   if (digits > kMostDigits) throw unsupported("a logarithm or a power with so many digits");
   if (digits > 100) step_aside();
-  return 4 * static_cast<mp_bitcnt_t>(std::max(digits, 0)) + 256;
+  return 4 * static_cast<mp_bitcnt_t>(std::max(digits, 0)) + 128;
 }
 
 mpf_class real_of(const BigDecimal& number, mp_bitcnt_t bits) {
@@ -60,14 +60,16 @@ int weight_of_ln(const BigDecimal& number) {
 
 mpf_class ln_of(const BigDecimal& number, mp_bitcnt_t bits) {
   mpf_class root = real_of(number, bits);
-  for (int i = 0; i < kHalvings; ++i) root = sqrt(root);
+  unsigned halvings = 0;
+  for (; root > 1.125 || root < 0.875; ++halvings) root = sqrt(root);
   // ln x = 2 (z + z^3 / 3 + ...)
   const mpf_class z((root - 1) / (root + 1), bits);
   const mpf_class negligible = mpf_class(1) >> bits;
   mpf_class sum(0, bits);
+  const mpf_class square = z * z;
   mpf_class power = z;
-  for (unsigned n = 1; abs(power) > negligible; n += 2, power *= z * z) sum += power / n;
-  return sum <<= kHalvings + 1;
+  for (unsigned n = 1; abs(power) > negligible; n += 2, power *= square) sum += power / n;
+  return sum <<= halvings + 1;
 }
 
 mpf_class exp_of(const mpf_class& exponent) {

@@ -71,7 +71,8 @@ DROP FUNCTION kept.one
 DROP FUNCTION kept.one CASCADE
 DROP MATERIALIZED VIEW kept.later
 DROP TABLE kept.entries
-BEGIN; DROP TABLE kept.entries CASCADE; SELECT relname FROM pg_class WHERE relnamespace = 'kept'::regnamespace; ROLLBACK
+CREATE FUNCTION kept.all_shown() RETURNS SETOF kept.shown LANGUAGE sql AS 'TABLE kept.shown'
+BEGIN; DROP TABLE kept.entries CASCADE; SELECT proname FROM pg_proc WHERE proname = 'all_shown'; SELECT relname FROM pg_class WHERE relnamespace = 'kept'::regnamespace; ROLLBACK
 DROP MATERIALIZED VIEW IF EXISTS kept.called
 DROP SCHEMA kept CASCADE
 SELECT count(*) FROM pg_matviews

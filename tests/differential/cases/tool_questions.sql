@@ -28,3 +28,16 @@ SELECT has_sequence_privilege('asked_table', 'usage')
 DROP TABLE asked_table
 DROP SCHEMA asked
 DROP ROLE asker, asked_group
+-- JDBC's getPrimaryKeys, drizzle-kit and TypeORM.
+SELECT (k.keys).x, (k.keys).n, place FROM (SELECT information_schema._pg_expandarray(a) AS keys, (information_schema._pg_expandarray(a)).n AS place FROM (VALUES (ARRAY['p', NULL, 'q'])) v (a)) k ORDER BY 3
+SELECT (r).f2, (SELECT (r).f1) FROM (SELECT ROW(1, 2.5) AS r) s
+SELECT * FROM pg_policies
+SELECT name FROM pg_available_extensions WHERE name = 'pgcrypto'
+BEGIN; SET LOCAL search_path = public; CREATE EXTENSION IF NOT EXISTS pgcrypto; CREATE TABLE salted (salt bytea DEFAULT gen_random_bytes(8))
+SELECT column_default::text FROM information_schema.columns WHERE table_name = 'salted'
+SET LOCAL search_path = ''; SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'public.salted'::regclass
+ROLLBACK
+CREATE TABLE counted (id serial PRIMARY KEY); SELECT pg_sequence_last_value('counted_id_seq')
+INSERT INTO counted DEFAULT VALUES; SELECT pg_sequence_last_value('counted_id_seq')
+SELECT indexrelname FROM pg_stat_user_indexes WHERE relid = 'counted'::regclass
+DROP TABLE counted

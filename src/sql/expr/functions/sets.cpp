@@ -1,4 +1,5 @@
 // Functions that give rows.
+#include "sql/expr/composites.h"
 #include "sql/expr/function.h"
 #include "sql/types/array.h"
 #include "sql/types/interval.h"
@@ -97,6 +98,24 @@ class Elements final : public ValueSet {
   ArrayReader reader_;
 };
 
+class NumberedElements final : public ValueSet {
+ public:
+  explicit NumberedElements(const Call& call) : elements_(call[0]), type_(info_of(call.type_of(0)).element) {}
+  std::optional<Value> next(Arena& arena) override {
+    const std::optional<Value> element = elements_.next(arena);
+    if (!element) return std::nullopt;
+    CompositeBuilder row;
+    row.add({"x", type_, *element});
+    row.add({"n", kInt4, Value::integer(++count_)});
+    return row.finish(arena);
+  }
+
+ private:
+  Elements elements_;
+  TypeId type_;
+  std::int64_t count_ = 0;
+};
+
 template <class Set>
 std::unique_ptr<ValueSet> open(const Call& call) {
   return std::make_unique<Set>(call);
@@ -135,6 +154,7 @@ void add_set_functions(FunctionTable& table) {
   table.add("unnest", {kAnyArray}, kAnyElement).open = [](const Call& call) {
     return set_of_elements(call[0]);
   };
+  table.add(kExpandArray, {kAnyArray}, kRecord).open = open<NumberedElements>;
   table.add("generate_subscripts", {kAnyArray, kInt4}, kInt4).open = subscripts;
   table.refuse("generate_subscripts", {kAnyArray, kInt4, kBool});
   table.refuse("unnest", {kAnyType, kAnyType});
