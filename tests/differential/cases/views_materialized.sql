@@ -1,3 +1,4 @@
+-- A concurrent refresh gives PostgreSQL's session a temporary schema, so this must follow the files that assume none.
 CREATE SCHEMA kept
 CREATE DOMAIN kept.cents AS bigint CHECK (VALUE >= 0)
 CREATE TABLE kept.entries (id int PRIMARY KEY, account text, amount kept.cents, spare int)
