@@ -21,6 +21,7 @@ inline constexpr const char* kPatches = "patches";
 inline constexpr const char* kPageVersions = "positions.1";
 inline constexpr const char* kPageVersionSeals = "position-seals.1";
 inline constexpr const char* kPageVersionTwins = "position-twins.1";
+inline constexpr const char* kPageVersionSummaries = "position-summaries.1";
 // The even generation and the odd one, each with its twin.
 inline constexpr std::array kPageVersionJournals = {
     std::array{"position-changes.even", "position-changes.even.twin"},
@@ -52,6 +53,7 @@ inline constexpr std::array kFilesOpenedInPlace = {kLock,
                                                    kPageVersions,
                                                    kPageVersionSeals,
                                                    kPageVersionTwins,
+                                                   kPageVersionSummaries,
                                                    kPageVersionJournals[0][0],
                                                    kPageVersionJournals[0][1],
                                                    kPageVersionJournals[1][0],

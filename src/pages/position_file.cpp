@@ -29,9 +29,8 @@ Seal seal_of(std::uint64_t sector, std::span<const Lsn> positions, std::uint64_t
   return {exact, crc32c(bytes, crc32c(bytes_of(exact), crc32c(bytes_of(sector))))};
 }
 
-template <class T, std::size_t N>
-ByteSpan room_of(std::array<T, N>& values) {
-  return {reinterpret_cast<char*>(values.data()), sizeof(values)};
+ByteSpan room_of(auto&& values) {
+  return {reinterpret_cast<char*>(values.data()), std::span(values).size_bytes()};
 }
 
 Result<> write_within(const File& file, std::uint64_t offset, ByteView bytes) {
@@ -86,6 +85,7 @@ PositionFile::PositionFile(File positions, File seals, File twins, PositionJourn
       twins_(std::move(twins)),
       control_(control),
       digests_(control),
+      summaries_(positions_.path().parent_path()),
       journal_(std::move(journal)),
       pass_began_at_(journal_.bytes()) {}
 
@@ -102,75 +102,163 @@ std::pair<Lsn, bool> PositionFile::Chunk::current(std::uint64_t at) const {
   return {positions[at], is_exact(at)};
 }
 
-Result<std::unique_ptr<PositionFile::Chunk>> PositionFile::read_chunk(std::uint64_t index, Copy copy) const {
+PositionFile::Blocks PositionFile::blocks_of(std::uint64_t page, std::uint64_t count) {
+  const std::uint64_t at = page % kChunkVersions;
+  const std::uint64_t last = (std::min(at + count, kChunkVersions) - 1) / kBlockVersions;
+  return {(std::uint64_t{2} << last) - (std::uint64_t{1} << at / kBlockVersions)};
+}
+
+Result<std::unique_ptr<PositionFile::Chunk>> PositionFile::read_chunk(std::uint64_t index, Copy copy,
+                                                                      std::optional<std::size_t> only_block) {
+  const std::uint64_t base = index * kChunkVersions;
+  const std::uint64_t first = only_block.value_or(0) * kBlockVersions;
+  const std::uint64_t count = only_block ? kBlockVersions : kChunkVersions;
   auto chunk = std::make_unique<Chunk>();
-  std::array<Seal, kChunkVersions / kSectorVersions> seals{};
-  const auto twins = std::make_unique<std::array<Lsn, kChunkVersions>>();
-  TRY(read_past_bad_blocks(positions_, index * sizeof(chunk->positions), room_of(chunk->positions), 0));
-  TRY(read_past_bad_blocks(twins_, index * sizeof(*twins), room_of(*twins), 0));
-  TRY(read_or_erase(seals_, index * sizeof(seals), room_of(seals)));
+  const auto positions = std::span(chunk->positions).subspan(first, count);
+  TRY(read_past_bad_blocks(positions_, (base + first) * sizeof(Lsn), room_of(positions), 0));
+  std::vector<Lsn> twins(count);
+  if (only_block) {
+    std::ranges::copy(positions, twins.begin());
+  } else {
+    TRY(read_past_bad_blocks(twins_, base * sizeof(Lsn), room_of(twins), 0));
+  }
+  std::vector<Seal> seals(count / kSectorVersions);
+  TRY(read_or_erase(seals_, (base + first) / kSectorVersions * sizeof(Seal), room_of(seals)));
   for (std::size_t i = 0; i < seals.size(); ++i) {
-    const auto sector = std::span(chunk->positions).subspan(i * kSectorVersions, kSectorVersions);
-    const auto twin = std::span(*twins).subspan(i * kSectorVersions, kSectorVersions);
+    const std::uint64_t at = first + i * kSectorVersions;
+    const auto sector = positions.subspan(i * kSectorVersions, kSectorVersions);
+    const auto twin = std::span(twins).subspan(i * kSectorVersions, kSectorVersions);
     const auto is_sealed = [&](std::span<const Lsn> versions) {
-      return seals[i] == seal_of(index * seals.size() + i, versions, seals[i].exact);
+      return seals[i] == seal_of((base + at) / kSectorVersions, versions, seals[i].exact);
     };
-    if (!std::ranges::equal(sector, twin)) chunk->unstored[i * kSectorVersions / kBlockVersions] = true;
+    if (!std::ranges::equal(sector, twin)) chunk->unstored[at / kBlockVersions] = true;
     if (copy == Copy::kTwin || (copy == Copy::kBetter && !is_sealed(sector) && is_sealed(twin)))
       std::ranges::copy(twin, sector.begin());
     if (is_sealed(sector)) {
-      chunk->exact[i] = seals[i].exact;
-    } else if (copy == Copy::kBetter) {
-      std::ranges::transform(sector, twin, sector.begin(), later_of);
+      chunk->exact[at / kSectorVersions] = seals[i].exact;
+      continue;
     }
+    if (seals[i] != Seal{}) chunk->broken_seal = true;
+    if (copy == Copy::kBetter) std::ranges::transform(sector, twin, sector.begin(), later_of);
   }
+  Stripe& stripe = stripe_of(index);
+  if (chunk->unstored.any()) stripe.uneven.push_back(index);
+  if (const auto changes = stripe.journaled.find(index); changes != stripe.journaled.end()) {
+    for (const auto [page, version] : changes->second) chunk->set(number_of(page) - base, version);
+  }
+  for (std::uint64_t at = first; at < first + count; ++at)
+    chunk->summary.replace(PageId{base + at}, Lsn(), chunk->positions[at]);
   return chunk;
 }
 
 Result<bool> PositionFile::read_family(std::uint64_t family, Copy copy, Chunks& read) {
-  Stripe& stripe = stripe_of(family);
   std::uint64_t digest = 0;
   PositionSum sum = 0;
   for (std::uint64_t index = family; index < chunks_at_open_; index += kFamilies) {
-    Chunk& chunk = *(read[index] = TRY(read_chunk(index, copy)));
-    if (std::ranges::count(chunk.unstored, true) > 0) stripe.uneven.push_back(index);
-    if (const auto changes = stripe.journaled.find(index); changes != stripe.journaled.end()) {
-      for (const auto [page, version] : changes->second) chunk.set(number_of(page) % kChunkVersions, version);
-    }
-    for (std::uint64_t at = 0; at < kChunkVersions; ++at) {
-      digest += VersionDigests::share_of(PageId{index * kChunkVersions + at}, chunk.positions[at]);
-      sum += rank_of(chunk.positions[at]).offset();
-    }
+    const Chunk& chunk = *(read[index] = TRY(read_chunk(index, copy)));
+    digest += chunk.summary.digest();
+    for (const Lsn version : chunk.positions) sum += rank_of(version).offset();
   }
   return digests_.admit(family, digest, sum);
 }
 
-// The first chunk of a family brings the others with it, since only their digest shows a loss.
-Result<PositionFile::Chunk*> PositionFile::load(std::uint64_t index) {
+// Only a family's digest shows a loss. So unless its summaries add up to that, all of it is read.
+Result<bool> PositionFile::check_family(std::uint64_t family) {
   static_assert(kFamilies % std::tuple_size_v<decltype(stripes_)> == 0);
-  Stripe& stripe = stripe_of(index);
-  if (const auto found = stripe.chunks.find(index); found != stripe.chunks.end()) return found->second.get();
-  const std::uint64_t family = index % kFamilies;
+  Stripe& stripe = stripe_of(family);
+  if (const auto found = stripe.families.find(family); found != stripe.families.end()) return found->second;
+  std::uint64_t summarized = 0;
+  for (std::uint64_t index = family; index < chunks_at_open_; index += kFamilies)
+    summarized += summaries_.find(index).digest();
+  bool admitted = digests_.admit_unread(family, summarized);
   Chunks read;
-  if (!stripe.families.contains(family)) {
-    // One copy alone may be right, as when the other has gone back to before a cut.
-    bool admitted = false;
-    for (const Copy copy : {Copy::kBetter, Copy::kFirst, Copy::kTwin}) {
-      if (!admitted) admitted = TRY(read_family(family, copy, read));
-    }
-    stripe.families[family] = !admitted;
+  // One copy alone may be right, as when the other has gone back to before a cut.
+  for (const Copy copy : {Copy::kBetter, Copy::kFirst, Copy::kTwin}) {
+    if (!admitted) admitted = TRY(read_family(family, copy, read));
   }
-  if (!read.contains(index)) read[index] = std::make_unique<Chunk>();
-  const bool lost = stripe.families.at(family);
-  if (lost) lost_ = true;
-  for (const auto& [each, chunk] : read) {
-    chunk->lost = lost;
-    chunk->newly_logged = std::ranges::any_of(chunk->positions, is_logged);
-    stripe.journaled.erase(each);
+  if (!admitted) lost_ = true;
+  for (const auto& [index, chunk] : read) {
+    chunk->lost = !admitted;
+    chunk->newly_logged = chunk->summary.with_logged().any();
+    stripe.journaled.erase(index);
+    if (admitted) stripe.resummarized.insert(index);
   }
   memory_ += read.size() * sizeof(Chunk);
   stripe.chunks.merge(read);
-  return stripe.chunks.at(index).get();
+  return stripe.families[family] = !admitted;
+}
+
+void PositionFile::take_blocks(std::uint64_t index, Chunk& chunk, const Chunk& read, Blocks offered) {
+  constexpr std::size_t kSectors = kBlockVersions / kSectorVersions;
+  offered &= chunk.unread;
+  for (std::size_t block = 0; block < kChunkBlocks; ++block) {
+    if (!offered[block] || read.summary.digests[block] != chunk.summary.digests[block]) continue;
+    std::copy_n(&read.positions[block * kBlockVersions], kBlockVersions,
+                &chunk.positions[block * kBlockVersions]);
+    std::copy_n(&read.exact[block * kSectors], kSectors, &chunk.exact[block * kSectors]);
+    chunk.unstored[block] = read.unstored[block];
+    chunk.unread[block] = false;
+  }
+  auto& journaled = stripe_of(index).journaled;
+  const auto changes = journaled.find(index);
+  if (changes == journaled.end()) return;
+  std::erase_if(changes->second, [&](const Change& change) {
+    return (blocks_of(number_of(change.page)) & chunk.unread).none();
+  });
+  if (changes->second.empty()) journaled.erase(changes);
+}
+
+// Once most of a chunk is needed, all of it is read, in both copies. That is when an older second copy shows.
+Result<> PositionFile::read_blocks(std::uint64_t index, Chunk& chunk, Blocks wanted) {
+  const bool few = (wanted | ~chunk.unread).count() <= kChunkBlocks / 2;
+  for (std::size_t block = 0; few && block < kChunkBlocks; ++block) {
+    if (!wanted[block]) continue;
+    const auto read = TRY(read_chunk(index, Copy::kFirst, block));
+    if (!read->broken_seal) take_blocks(index, chunk, *read, Blocks().set(block));
+  }
+  for (const Copy copy : {Copy::kBetter, Copy::kFirst, Copy::kTwin}) {
+    if ((wanted & chunk.unread).none()) break;
+    const auto read = TRY(read_chunk(index, copy));
+    chunk.unstored |= read->unstored & ~chunk.unread;
+    take_blocks(index, chunk, *read, Blocks().set());
+  }
+  if ((wanted & chunk.unread).any()) lost_ = chunk.lost = true;
+  return {};
+}
+
+Result<PositionFile::Chunk*> PositionFile::load(std::uint64_t index, Blocks wanted) {
+  Chunks& chunks = stripe_of(index).chunks;
+  auto found = chunks.find(index);
+  if (found == chunks.end()) {
+    const bool lost = TRY(check_family(index % kFamilies));
+    found = chunks.try_emplace(index).first;
+    if (!found->second) {
+      Chunk& added = *(found->second = std::make_unique<Chunk>());
+      memory_ += sizeof(Chunk);
+      added.lost = lost;
+      if (index < chunks_at_open_) {
+        added.unread.set();
+        added.summary = summaries_.find(index);
+        added.newly_logged = added.summary.with_logged().any();
+      }
+    }
+  }
+  Chunk& chunk = *found->second;
+  wanted &= chunk.unread;
+  if (wanted.any() && !chunk.lost) TRY(read_blocks(index, chunk, wanted));
+  return &chunk;
+}
+
+Result<const PositionFile::Chunk*> PositionFile::load_logged(std::uint64_t index) {
+  if (TRY(check_family(index % kFamilies))) return fail(*loss());
+  const Chunks& chunks = stripe_of(index).chunks;
+  const auto found = chunks.find(index);
+  const Blocks wanted =
+      (found != chunks.end() ? found->second->summary : summaries_.find(index)).with_logged();
+  if (found == chunks.end() && wanted.none()) return nullptr;
+  const Chunk* const chunk = TRY(load(index, wanted));
+  if (chunk->lost) return fail(*loss());
+  return chunk;
 }
 
 std::optional<Error> PositionFile::loss() const {
@@ -184,7 +272,7 @@ Result<> PositionFile::read(PageId first, std::span<PageVersion> versions) {
   for (std::size_t done = 0; done < versions.size();) {
     const std::uint64_t page = number_of(first) + done;
     const std::lock_guard lock(stripe_of(page / kChunkVersions).mutex);
-    const Chunk& chunk = *TRY(load(page / kChunkVersions));
+    const Chunk& chunk = *TRY(load(page / kChunkVersions, blocks_of(page, versions.size() - done)));
     if (chunk.lost) return fail(*loss());
     for (std::uint64_t at = page % kChunkVersions; at < kChunkVersions && done < versions.size(); ++at) {
       const auto [stored, exact] = chunk.current(at);
@@ -212,7 +300,7 @@ Result<> PositionFile::record_written(PageId page, Lsn position) {
 bool PositionFile::record_logged(PageId page, Lsn position) {
   if (control_ == nullptr || short_of_space_ || number_of(page) >= page_count_) return false;
   const std::lock_guard lock(stripe_of(number_of(page) / kChunkVersions).mutex);
-  Chunk* const chunk = load(number_of(page) / kChunkVersions).value_or(nullptr);
+  Chunk* const chunk = load(number_of(page) / kChunkVersions, blocks_of(number_of(page))).value_or(nullptr);
   if (chunk == nullptr || chunk->lost) return false;
   raise_to(newest_logged_, position);
   add_recent(page, *chunk,
@@ -236,11 +324,11 @@ Result<> PositionFile::list_logged(const std::function<void(std::span<const Lsn>
     found.clear();
     {
       const std::lock_guard lock(stripe_of(index).mutex);
-      const Chunk& chunk = *TRY(load(index));
-      if (chunk.lost) return fail(*loss());
-      std::ranges::for_each(chunk.positions, add);
-      for (const auto& [at, version] : chunk.recent) {
-        if (version != chunk.positions[at]) add(version);
+      const Chunk* const chunk = TRY(load_logged(index));
+      if (chunk == nullptr) continue;
+      std::ranges::for_each(chunk->positions, add);
+      for (const auto& [at, version] : chunk->recent) {
+        if (version != chunk->positions[at]) add(version);
       }
     }
     visit(found);
@@ -253,10 +341,9 @@ Result<std::vector<bool>> PositionFile::durably_logged(PageId first, std::uint64
   while (logged.size() < count) {
     const std::uint64_t page = number_of(first) + logged.size();
     const std::lock_guard lock(stripe_of(page / kChunkVersions).mutex);
-    const Chunk& chunk = *TRY(load(page / kChunkVersions));
-    if (chunk.lost) return fail(*loss());
+    const Chunk* const chunk = TRY(load_logged(page / kChunkVersions));
     for (std::uint64_t at = page % kChunkVersions; at < kChunkVersions && logged.size() < count; ++at)
-      logged.push_back(is_logged(chunk.positions[at]) && !chunk.recent.contains(at));
+      logged.push_back(chunk != nullptr && is_logged(chunk->positions[at]) && !chunk->recent.contains(at));
   }
   return logged;
 }
@@ -290,7 +377,7 @@ void PositionFile::add_recent(PageId page, Chunk& chunk, Lsn version) {
 Result<> PositionFile::change(PageId page, bool overrule, const std::function<Lsn(Lsn stored)>& next) {
   {
     const std::lock_guard lock(stripe_of(number_of(page) / kChunkVersions).mutex);
-    Chunk& chunk = *TRY(load(number_of(page) / kChunkVersions));
+    Chunk& chunk = *TRY(load(number_of(page) / kChunkVersions, blocks_of(number_of(page))));
     const auto [before, exact] = chunk.current(number_of(page) % kChunkVersions);
     if (chunk.lost || (exact && !overrule)) return {};
     if (const Lsn after = next(before); !exact || after != before) add_recent(page, chunk, after);
@@ -339,7 +426,7 @@ Result<> PositionFile::shrink(std::uint64_t page_count) {
   bool any_cut = journal_.page_limit() > page_count;
   for (std::uint64_t index = last; index < end; ++index) {
     std::unique_lock lock(stripe_of(index).mutex);
-    Chunk& chunk = *TRY(load(index));
+    Chunk& chunk = *TRY(load(index, Blocks().set()));
     if (chunk.lost) return fail(*loss());
     for (std::uint64_t at = first_cut(index); at < kChunkVersions; ++at) {
       const auto [version, exact] = chunk.current(at);
@@ -353,7 +440,7 @@ Result<> PositionFile::shrink(std::uint64_t page_count) {
     TRY(store_recent());
     for (std::uint64_t index = last; index < end; ++index) {
       const std::lock_guard lock(stripe_of(index).mutex);
-      Chunk& chunk = *TRY(load(index));
+      Chunk& chunk = *TRY(load(index, Blocks().set()));
       for (std::uint64_t at = first_cut(index); at < kChunkVersions; ++at) {
         if (!chunk.is_exact(at)) continue;
         chunk.exact[at / kSectorVersions] &= ~(std::uint64_t{1} << at % kSectorVersions);
@@ -369,23 +456,39 @@ Result<> PositionFile::shrink(std::uint64_t page_count) {
 }
 
 Result<> PositionFile::store(std::uint64_t index, const StoredChunk& chunk) const {
-  std::array<Seal, kChunkVersions / kSectorVersions> seals{};
-  for (std::size_t i = 0; i < seals.size(); ++i) {
-    seals[i] =
-        seal_of(index * seals.size() + i,
-                std::span(chunk.positions).subspan(i * kSectorVersions, kSectorVersions), chunk.exact[i]);
+  for (std::size_t first = 0, end = 0; first < kChunkBlocks; first = end) {
+    end = first + 1;
+    if (!chunk.unstored[first]) continue;
+    // A transfer costs more than the blocks in between.
+    for (std::size_t next = end; next < kChunkBlocks && !chunk.unread[next]; ++next) {
+      if (chunk.unstored[next]) end = next + 1;
+    }
+    const ByteView bytes(reinterpret_cast<const char*>(&chunk.positions[first * kBlockVersions]),
+                         (end - first) * kBlockVersions * sizeof(Lsn));
+    for (const File* file : {&positions_, &twins_})
+      TRY(write_within(*file, (index * kChunkVersions + first * kBlockVersions) * sizeof(Lsn), bytes));
   }
-  const ByteView all(reinterpret_cast<const char*>(chunk.positions.data()), sizeof(chunk.positions));
-  constexpr std::size_t kBlockBytes = kBlockVersions * sizeof(Lsn);
-  // A transfer costs more than the blocks in between.
-  const std::size_t first = std::ranges::find(chunk.unstored, true) - chunk.unstored.begin();
-  const std::size_t end =
-      chunk.unstored.rend() - std::find(chunk.unstored.rbegin(), chunk.unstored.rend(), true);
-  for (const File* file : {&positions_, &twins_}) {
-    TRY(write_within(*file, index * all.size() + first * kBlockBytes,
-                     all.substr(first * kBlockBytes, (end - first) * kBlockBytes)));
+  std::vector<Seal> seals;
+  for (std::uint64_t at = 0; at <= kChunkVersions; at += kSectorVersions) {
+    const std::uint64_t sector = (index * kChunkVersions + at) / kSectorVersions;
+    if (at < kChunkVersions && !chunk.unread[at / kBlockVersions]) {
+      seals.push_back(seal_of(sector, std::span(chunk.positions).subspan(at, kSectorVersions),
+                              chunk.exact[at / kSectorVersions]));
+    } else if (!seals.empty()) {
+      TRY(write_within(seals_, (sector - seals.size()) * sizeof(Seal), view_of(room_of(seals))));
+      seals.clear();
+    }
   }
-  return write_within(seals_, index * sizeof(seals), view_of(room_of(seals)));
+  return {};
+}
+
+void PositionFile::store_summaries() {
+  for (Stripe& stripe : stripes_) {
+    const std::lock_guard lock(stripe.mutex);
+    for (const std::uint64_t index : std::exchange(stripe.resummarized, {}))
+      summaries_.put(index, stripe.chunks.at(index)->summary);
+  }
+  (void)summaries_.store();  // Without them, the next open merely reads more.
 }
 
 // In no order: a crash in between leaves sectors without their seals, which only makes their versions
@@ -397,14 +500,18 @@ Result<> PositionFile::store_chunks(std::uint64_t first, std::uint64_t end) {
     Stripe& stripe = stripe_of(index);
     std::unique_lock lock(stripe.mutex);
     if (!stripe.chunks.contains(index) && !stripe.journaled.contains(index)) continue;
-    Chunk& chunk = *TRY(load(index));
-    if (chunk.lost || std::ranges::count(chunk.unstored, true) == 0) continue;
+    Blocks journaled;
+    if (const auto changes = stripe.journaled.find(index); changes != stripe.journaled.end()) {
+      for (const Change& change : changes->second) journaled |= blocks_of(number_of(change.page));
+    }
+    Chunk& chunk = *TRY(load(index, journaled));
+    if (chunk.lost || chunk.unstored.none()) continue;
     *copy = static_cast<const StoredChunk&>(chunk);
     chunk.unstored = {};
     lock.unlock();
     if (Result<> written = store(index, *copy); !written) {
       lock.lock();
-      std::ranges::transform(chunk.unstored, copy->unstored, chunk.unstored.begin(), std::logical_or());
+      chunk.unstored |= copy->unstored;
       return written;
     }
     stored = true;
@@ -465,9 +572,14 @@ std::vector<PositionFile::Change> PositionFile::recent_changes() {
 
 void PositionFile::settle(std::span<const Change> changes) {
   std::uint64_t unneeded = 0;
+  const Chunk* last = nullptr;
   for_each_in_chunk(changes, [&](const Change& change, Chunk& chunk, std::uint64_t at) {
     if (is_logged(chunk.positions[at]) && chunk.positions[at] != change.version) ++unneeded;
     if (!is_logged(chunk.positions[at]) && is_logged(change.version)) chunk.newly_logged = true;
+    chunk.summary.replace(change.page, chunk.positions[at], change.version);
+    if (const std::uint64_t index = number_of(change.page) / kChunkVersions;
+        std::exchange(last, &chunk) != &chunk)
+      stripe_of(index).resummarized.insert(index);
     chunk.set(at, change.version);
     if (chunk.recent.at(at) != change.version) return;
     chunk.recent.erase(at);
@@ -544,6 +656,7 @@ Result<> PositionFile::store_recent() {
 
 Result<> PositionFile::confirm() {
   const MutexLock lock(sync_mutex_);
+  if (control_ != nullptr && !short_of_space_) store_summaries();
   // A writer may have begun another sync since, and found no room. What it announced must stay.
   return batch_.empty() && uneven_.empty() ? digests_.record() : Result<>();
 }

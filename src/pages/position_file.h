@@ -12,6 +12,7 @@
 
 #include "pages/position_journal.h"
 #include "pages/version_digests.h"
+#include "pages/version_summaries.h"
 #include "runtime/file.h"
 #include "runtime/sync.h"
 
@@ -37,10 +38,11 @@ struct PageVersion {
 //   position-twins.1 = positions.1 again
 //
 // A version is exact only if it has fallen or its seal matches one of the two copies, so no file can go back
-// in time unnoticed, and no version is lost with one. Versions are read once, when first needed, and then
-// stay in memory: a thousandth of the pages' size. A change is *recent* until the journal has it, which
-// overrules these files. Only then may a slow pass store it in them. So the disk always holds exactly what
-// the control file's digests say, and versions that differ from those cannot be read. Thread-safe.
+// in time unnoticed, and no version is lost with one. A block of versions is read when it is first needed,
+// is checked against its summary, and then stays in memory: a thousandth of the pages' size. A change is
+// *recent* until the journal has it, which overrules these files. Only then may a slow pass store it in them.
+// So the disk always holds exactly what the control file's digests say, and versions that differ from those
+// cannot be read. Thread-safe.
 class PositionFile {
  public:
   // Creates the files where there are none.
@@ -84,15 +86,17 @@ class PositionFile {
   [[nodiscard]] std::size_t memory() const { return memory_.load(std::memory_order_relaxed); }
 
  private:
-  static constexpr std::uint64_t kSectorVersions = 64;   // A power cut keeps or loses these together.
-  static constexpr std::uint64_t kBlockVersions = 512;   // Written together.
-  static constexpr std::uint64_t kChunkVersions = 8192;  // Read together.
+  static constexpr std::uint64_t kSectorVersions = 64;  // A power cut keeps or loses these together.
+  static constexpr std::uint64_t kBlockVersions = VersionSummary::kBlockVersions;  // The least transfer.
+  static constexpr std::size_t kChunkBlocks = VersionSummary::kBlocks;
+  static constexpr std::uint64_t kChunkVersions = kChunkBlocks * kBlockVersions;  // The largest.
   // Chunks that lie this far apart are a family with one digest, which bounds the control file.
   static constexpr std::uint64_t kFamilies = 2048;
   // More recent changes than this are stored without waiting for a sync, which bounds their memory.
   static constexpr std::uint64_t kMostRecent = 1 << 18;
 
   using Change = PositionJournal::Change;
+  using Blocks = VersionSummary::Blocks;
   // As the files and the journal have it.
   struct StoredChunk {
     void set(std::uint64_t at, Lsn version);
@@ -102,15 +106,18 @@ class PositionFile {
 
     std::array<Lsn, kChunkVersions> positions{};
     std::array<std::uint64_t, kChunkVersions / kSectorVersions> exact{};  // A bit for each version.
-    std::array<bool, kChunkVersions / kBlockVersions> unstored{};         // Blocks that the files lack.
+    Blocks unstored;                                                      // Those that the files lack.
+    Blocks unread;                                                        // Those that memory lacks.
   };
   struct Chunk : StoredChunk {
     // The version as it is now, and whether it is exact.
     [[nodiscard]] std::pair<Lsn, bool> current(std::uint64_t at) const;
 
     boost::unordered_flat_map<std::uint16_t, Lsn> recent;
+    VersionSummary summary;  // Of the unread blocks too.
     bool newly_logged = false;
-    bool lost = false;  // Then it never changes.
+    bool broken_seal = false;  // When it was read.
+    bool lost = false;         // Then it never changes.
   };
   using Chunks = std::map<std::uint64_t, std::unique_ptr<Chunk>>;
   // Which counts where the two differ.
@@ -118,19 +125,31 @@ class PositionFile {
   struct alignas(64) Stripe {
     Mutex mutex;                                             // Guards the rest.
     Chunks chunks;                                           // Those that are loaded.
-    std::map<std::uint64_t, std::vector<Change>> journaled;  // For the others.
+    std::map<std::uint64_t, std::vector<Change>> journaled;  // For blocks that are not.
     std::set<std::uint64_t> changed;                         // Chunks with recent changes.
-    std::map<std::uint64_t, bool> families;  // Those that are loaded, and whether they are lost.
+    std::set<std::uint64_t> resummarized;                    // Chunks whose summary may have changed.
+    std::map<std::uint64_t, bool> families;  // Those that are checked, and whether they are lost.
     std::vector<std::uint64_t> uneven;       // Chunks whose two copies were found to differ.
   };
 
   Stripe& stripe_of(std::uint64_t index) { return stripes_.at(index % stripes_.size()); }
-  // For these four, the caller holds the stripe's mutex.
-  Result<Chunk*> load(std::uint64_t index);
-  void add_recent(PageId page, Chunk& chunk, Lsn version);
-  Result<std::unique_ptr<Chunk>> read_chunk(std::uint64_t index, Copy copy) const;
-  // With what the journal adds. Gives whether they are as the control file says.
+  // Those of a chunk that hold `count` versions from this page's on, as far as the chunk goes.
+  static Blocks blocks_of(std::uint64_t page, std::uint64_t count = 1);
+  // From here to add_recent(), the caller holds the stripe's mutex.
+  Result<Chunk*> load(std::uint64_t index, Blocks wanted);
+  // Loads the blocks that have logged versions. It may give null if there are none.
+  Result<const Chunk*> load_logged(std::uint64_t index);
+  // Gives whether it is lost.
+  Result<bool> check_family(std::uint64_t family);
+  // Gives whether they are as the control file says.
   Result<bool> read_family(std::uint64_t family, Copy copy, Chunks& read);
+  // With what the journal adds. Given `only_block`, it reads just that, and from the first copy alone.
+  Result<std::unique_ptr<Chunk>> read_chunk(std::uint64_t index, Copy copy,
+                                            std::optional<std::size_t> only_block = std::nullopt);
+  Result<> read_blocks(std::uint64_t index, Chunk& chunk, Blocks wanted);
+  // Takes those of the `offered` blocks of `read` that the chunk lacks, and that match its summary.
+  void take_blocks(std::uint64_t index, Chunk& chunk, const Chunk& read, Blocks offered);
+  void add_recent(PageId page, Chunk& chunk, Lsn version);
   Result<> set(PageId page, Lsn position, bool overrule);
   Result<> change(PageId page, bool overrule, const std::function<Lsn(Lsn stored)>& next);
   // Calls `visit` with each change's chunk and its place there, under the stripe's mutex.
@@ -144,6 +163,7 @@ class PositionFile {
   Result<> journal_batch() REQUIRES(sync_mutex_);
   void settle(std::span<const Change> changes);
   Result<> store(std::uint64_t index, const StoredChunk& chunk) const;
+  void store_summaries() REQUIRES(sync_mutex_);
   // Makes the files hold these chunks, durably.
   Result<> store_chunks(std::uint64_t first, std::uint64_t end);
   Result<> store_all() REQUIRES(sync_mutex_);
@@ -166,6 +186,7 @@ class PositionFile {
   alignas(64) std::atomic<std::uint64_t> recent_count_ = 0;
   std::atomic<Lsn> newest_logged_ = Lsn();
   VersionDigests digests_;
+  VersionSummaries summaries_;
 
   Mutex sync_mutex_;
   PositionJournal journal_ GUARDED_BY(sync_mutex_);

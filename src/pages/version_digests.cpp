@@ -45,6 +45,14 @@ bool VersionDigests::admit(std::size_t family, std::uint64_t digest, PositionSum
   return true;
 }
 
+bool VersionDigests::admit_unread(std::size_t family, std::uint64_t digest) {
+  const MutexLock lock(mutex_);
+  if (family >= families_.size() || families_[family].recorded != pair_of(digest, digest)) return false;
+  families_[family].digest = digest;
+  families_[family].stage = Stage::kAdmitted;
+  return true;
+}
+
 void VersionDigests::adopt_admitted() {
   const MutexLock lock(mutex_);
   for (Family& family : families_) {

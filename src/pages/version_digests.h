@@ -26,6 +26,9 @@ class VersionDigests {
   // When a family has been read. False if it is not as recorded. Release 0.4.0 recorded a lower bound of the
   // `sum` of its ranks instead.
   [[nodiscard]] bool admit(std::size_t family, std::uint64_t digest, PositionSum sum);
+  // For a family that has not been read. False unless this is its only digest: of two, only its versions can
+  // tell which one a crash left.
+  [[nodiscard]] bool admit_unread(std::size_t family, std::uint64_t digest);
   // From the next record on, the families that were admitted so far must be found as they were.
   void adopt_admitted();
 

@@ -1,4 +1,6 @@
 // A disk that loses versions of pages in all their copies.
+#include <fstream>
+
 #include "runtime/fault.h"
 #include "support/page_load.h"
 
@@ -287,6 +289,129 @@ TEST_F(LostVersions, AreNotSuspectedOfOneCopyAfterAnEarlierReleaseCrashedBetween
   sync();
   reopen_with({*older.find("positions.1")});
   EXPECT_EQ(must(version_of(3)), Lsn(200));
+}
+
+// Every page has a version, and none is in memory or in the journal.
+class SummarizedVersions : public LostVersions {
+ protected:
+  static constexpr std::uint64_t kBlockPages = 512;
+  static constexpr std::uint64_t kChunkBytes = 64 * kKiB;
+  static constexpr const char* kSummaries = "position-summaries.1";
+
+  SummarizedVersions() {
+    must(versions_->grow(kPages + 1));
+    for (std::uint64_t page = 0; page <= kPages; ++page) must(versions_->record(PageId{page}, Lsn(100)));
+    must(versions_->shrink(kPages));  // That empties the journal.
+    sync();
+    reopen();
+  }
+
+  static std::uint64_t bytes_read() {
+    std::string name;
+    std::uint64_t bytes = 0;
+    std::ifstream("/proc/thread-self/io") >> name >> bytes;
+    return bytes;
+  }
+  Result<std::vector<Lsn>> logged() {
+    std::vector<Lsn> all;
+    TRY(versions_->list_logged(
+        [&](std::span<const Lsn> some) { all.insert(all.end(), some.begin(), some.end()); }, {}));
+    return all;
+  }
+  // Makes both copies of a block what they were.
+  Files with_older_block(const Files& older, std::uint64_t page) const {
+    Files mixed = files();
+    const std::uint64_t offset = page / kBlockPages * 4096;
+    for (const char* name : {"positions.1", "position-twins.1"})
+      mixed[name].replace(offset, 4096, older.at(name).substr(offset, 4096));
+    return mixed;
+  }
+};
+
+TEST_F(SummarizedVersions, AreReadABlockAtATime) {
+  const std::uint64_t before = bytes_read();
+  EXPECT_EQ(must(version_of(600)), Lsn(100));
+  record_and_sync({3, 9000}, 200);
+  EXPECT_LT(bytes_read() - before, kChunkBytes / 4);
+}
+
+TEST_F(SummarizedVersions, AreReadForACensusOnlyWhereSomeAreLogged) {
+  ASSERT_TRUE(versions_->record_logged(PageId{9000}, Lsn(200)));
+  sync();
+  reopen();
+  const std::uint64_t before = bytes_read();
+  EXPECT_EQ(must(logged()), std::vector{Lsn(200)});
+  EXPECT_EQ(std::ranges::count(must(versions_->durably_logged(PageId{0}, kPages)), true), 1);
+  EXPECT_LT(bytes_read() - before, kChunkBytes / 4);
+}
+
+TEST_F(SummarizedVersions, ThatAreLostFailACensus) {
+  const Files older = files();
+  ASSERT_TRUE(versions_->record_logged(PageId{9000}, Lsn(200)));
+  sync();
+  reopen_with(with_older_block(older, 9000));
+  EXPECT_TRUE(fails_with(logged(), ErrorCode::kCorrupt));
+}
+
+TEST_F(SummarizedVersions, ThatAreLostAreNoticedHoweverLongTheirNeighboursServed) {
+  const Files older = files();
+  record_and_sync({3}, 200);
+  reopen_with(with_older_block(older, 3));
+  record_and_sync({600}, 300);
+  reopen();
+  EXPECT_EQ(must(version_of(600)), Lsn(300));
+  expect_a_loss_at(3);
+  for (const Bytes& summaries : {older.at(kSummaries), Bytes()}) {
+    reopen_with({{kSummaries, summaries}});
+    expect_a_loss_at(3);
+  }
+}
+
+TEST_F(SummarizedVersions, OutliveAnyDamageToTheirSummaries) {
+  ASSERT_TRUE(versions_->record_logged(PageId{3}, Lsn(200)));
+  sync();
+  const Bytes sound = files().at(kSummaries);
+  for (std::size_t at = 0; at < 168; at += 4) {
+    Bytes damaged = sound;
+    damaged[at] ^= 1;
+    reopen_with({{kSummaries, damaged}});
+    EXPECT_EQ(must(logged()), std::vector{Lsn(200)}) << at;
+  }
+  sync();
+  EXPECT_EQ(files().at(kSummaries), sound);
+}
+
+TEST_F(SummarizedVersions, MendAnOlderSecondCopyOnceMostOfAChunkIsRead) {
+  const Files older = files("position-twins.1");
+  record_and_sync({3}, 200);
+  reopen_with(older);
+  for (std::uint64_t page = 0; page < kPages; page += kBlockPages) must(version_of(page));
+  sync();
+  EXPECT_EQ(files().at("position-twins.1"), files().at("positions.1"));
+}
+
+TEST_F(SummarizedVersions, StayExactBesideBlocksThatAreStoredWhicheverFileGoesBack) {
+  std::vector<PageVersion> expected(kPages, {Lsn(100), true});
+  std::mt19937_64 random(1);
+  for (std::uint64_t round = 0; round < 24; ++round) {
+    const char* const name = std::array{"none", kSummaries, "positions.1", "position-twins.1"}[round % 4];
+    const Files older = files(name);
+    for (int block = 0; block < 5; ++block) {
+      const std::uint64_t first = random() % (kPages - 100);
+      for (std::uint64_t page = first; page < first + 100; ++page) {
+        expected[page].position = Lsn(1 + random() % 1000);
+        must(versions_->record(PageId{page}, expected[page].position));
+      }
+      sync();
+    }
+    reopen_with(older);
+    std::vector<PageVersion> found(kPages);
+    for (std::uint64_t page = 0; page < kPages; ++page)
+      must(versions_->read(PageId{page}, {&found[page], 1}));
+    ASSERT_TRUE(found == expected) << round;
+    sync();
+    reopen();
+  }
 }
 
 TEST(VersionsWithoutRoom, FailACheckpointAndAreStoredByTheNext) {

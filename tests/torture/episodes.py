@@ -16,6 +16,7 @@ NEEDS_NO_REPAIR = (
     "control",
     "control.twin",
     "position-seals.1",
+    "position-summaries.1",
     "position-twins.1",
     "members-need",
     "shard.json",
