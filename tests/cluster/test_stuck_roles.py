@@ -192,3 +192,21 @@ def test_an_election_in_doubt_waits_for_far_members(new_shard):
         time.sleep(6)  # The fault: longer than RecordMonitor::kLongestGap.
         shard.run("cluster", "start", "etcd")
         shard.sql(PAY, node=shard.primary(other_than="n1"))
+
+
+def test_a_successor_that_falls_silent_after_its_claim_holds_up_no_later_switchover(new_shard):
+    shard = new_shard().up()
+    restart(shard, "n2", faults="log.before_timeline_record=sleep:600000")
+    with ThreadPoolExecutor() as pool:
+        pool.submit(shard.run, "switchover", "--to", "n2", check=False)
+        try:
+            eventually("its claim", lambda: "election.claimed" in log_of(shard, "n2"))
+            shard.signal("n2", signal.SIGSTOP)
+            eventually("n1 steps down", lambda: "primary -> " in log_of(shard, "n1"))
+            if shard.primary() != "n1":
+                shard.await_state("n1", "standby")
+                shard.run("switchover", "--to", "n1")
+            again = ("switchover", "--to", "n1")
+            eventually("it hears the next", lambda: "is already the primary" in shard.refusal(*again), 20)
+        finally:
+            shard.kill("n2")

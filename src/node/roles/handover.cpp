@@ -93,6 +93,15 @@ Result<> offer_role(Standing& standing, Links& links, const Member& successor, T
         withdraw_offer(standing, links, successor, timeline, stop))
       given_up.source().request_stop();
   });
+  // A successor that fell silent after its claim must not hold up this node's next switchover.
+  const Task comeback = start_task("handover-watch", [&](const std::stop_token& stop) {
+    const std::string& self = links.config.name;
+    (void)standing.wait([&](const Standing::View& view) { return view.leader != self; }, kNever, stop);
+    (void)standing.wait(
+        [&](const Standing::View& view) { return view.leader == self && view.state == NodeState::kPrimary; },
+        kNever, stop);
+    given_up.source().request_stop();
+  });
   const auto answer = links.peers->call(successor, Request::kTakeOver, bytes_of(timeline),
                                         now() + patience + kTakeOverTime, given_up.token());
   if (answer) return {};
