@@ -45,6 +45,20 @@ CREATE FUNCTION audit.refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE 
 CREATE TRIGGER kept BEFORE DELETE ON audit.cases FOR EACH ROW WHEN (OLD.score > 0)
     EXECUTE FUNCTION audit.refuse('scored');
 CREATE PUBLICATION owners FOR TABLE accounts (id, owner) WHERE (id > 5);
+CREATE TABLE events (
+    day date, id int, tags text[], span audit.pair, at time, peer inet, flags bit(4), body jsonb,
+    twice int GENERATED ALWAYS AS (id * 2) STORED, PRIMARY KEY (day, id)) PARTITION BY RANGE (day);
+CREATE TABLE events_2020 PARTITION OF events FOR VALUES FROM ('2020-01-01') TO ('2021-01-01');
+CREATE TABLE events_other PARTITION OF events DEFAULT;
+CREATE INDEX ON events USING gin (tags);
+CREATE INDEX ON events USING gin (body);
+CREATE UNLOGGED TABLE labels (label jsonb PRIMARY KEY);
+CREATE INDEX ON labels USING gin (label jsonb_path_ops);
+INSERT INTO events SELECT date '2020-12-01' + n, n, ARRAY['t' || n % 7, NULL], ROW(n, n + 1)::audit.pair,
+    '12:30', '10.0.0.1', B'1010', jsonb_build_object('n', n % 9) FROM generate_series(1, 60) AS n;
+INSERT INTO labels SELECT DISTINCT body FROM events;
+CREATE FUNCTION audit.plus(int, int) RETURNS int LANGUAGE sql AS 'SELECT $1 + $2';
+CREATE AGGREGATE audit.total(int) (SFUNC = audit.plus, STYPE = int, INITCOND = '0');
 CREATE ROLE auditor;
 GRANT SELECT ON accounts TO auditor
 """
@@ -70,7 +84,12 @@ QUERIES = [
     "SELECT id, md5(image) FROM scans ORDER BY id",
     "SELECT audit.around(4), upper('é')",
     "SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE NOT tgisinternal",
+    "SELECT * FROM events WHERE tags @> '{t3}' ORDER BY id",
+    "SELECT audit.total(twice) FROM events_2020 WHERE body @> jsonb_build_object('n', 4)",
+    "SELECT * FROM labels WHERE label @> jsonb_build_object('n', 4)",
+    "SELECT * FROM labels WHERE label = jsonb_build_object('n', 5)",
     "SELECT * FROM pg_publication_tables",
+    "SELECT subname, subenabled, subpublications FROM pg_subscription",
     "SELECT slot_name FROM pg_replication_slots",
     "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f'",
     "SELECT rolname FROM pg_roles WHERE rolname <> 'pg_database_owner' ORDER BY rolname",
@@ -140,6 +159,7 @@ def play(shard: LocalShard) -> dict[str, dict[str, str]]:
     """Gives the answers at the restore point and at the end."""
     shard.sql(SCHEMA)
     shard.sql("SELECT pg_create_logical_replication_slot('warehouse', 'pgoutput')")
+    shard.sql("CREATE SUBSCRIPTION old CONNECTION 'host=/nonexistent' PUBLICATION p WITH (connect = false)")
     leave_in_kept_log(shard)
     shard.sql(ACCOUNTS.format(1, 600))
     shard.sql(

@@ -39,8 +39,10 @@ def test_the_nodes_recover_and_the_diverged_one_rewinds(stored, new_shard):
 def test_the_repository_verifies_and_restores(stored, folder, new_shard):
     key = made_up_secrets(folder)[1]
     tideline("backup", "verify", "--repo", stored / "repo", "--set", key)
-    for name, target in {"end": (), "before the failover": ("--to-name", "before the failover")}.items():
-        copy = new_shard(name.split()[0]).up(
-            "--from-repo", stored / "repo", *target, standbys=0, settings=[key]
-        )
-        check(copy.conninfo(), stored, name)
+    for name, moment, flags in (
+        ("end", "end", ()),
+        ("before", "before the failover", ("--to-name", "before the failover")),
+        ("copy", "end", ("--on-demand", "--read-only")),
+    ):
+        copy = new_shard(name).up("--from-repo", stored / "repo", *flags, standbys=0, settings=[key])
+        check(copy.conninfo(), stored, moment)
