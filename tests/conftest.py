@@ -155,9 +155,10 @@ def stored_node(folder, new_shard):
 
 
 @pytest.fixture
-def machines(folder, spawn):
-    """Three nodes with their own etcd, set up as on real machines."""
-    shard = Machines(folder, spawn, "ledger", [])
+def machines(folder, spawn, request):
+    """Three nodes with their own etcd, set up as on real machines. A parameter gives them settings."""
+    settings = [setting.format(folder=folder) for setting in getattr(request, "param", [])]
+    shard = Machines(folder, spawn, "ledger", settings)
     tideline(*shard.init, "--repo", folder / "repo")
     for node in ("n1", "n2", "n3"):
         shard.install(node)

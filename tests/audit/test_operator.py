@@ -120,6 +120,7 @@ def test_the_log_is_logfmt_and_has_the_events_that_the_manual_names(machines):
     assert "not-to-be-logged" not in text
 
 
+@pytest.mark.parametrize("machines", [["second_repo={folder}/far"]], indirect=True, ids=["two repositories"])
 def test_every_health_check_and_metric_of_the_manual_exists(machines):
     def answers(node, check):
         try:
@@ -131,7 +132,9 @@ def test_every_health_check_and_metric_of_the_manual_exists(machines):
     checks = ("primary", "standby", "serving", "alive")
     assert [answers("n1", check) for check in checks] == [True, False, True, True]
     assert [answers("n2", check) for check in checks] == [False, True, True, True]
-    machines.sql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")  # Some metrics are of slots.
+    # Some metrics are of slots and subscriptions.
+    machines.sql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+    machines.sql("CREATE SUBSCRIPTION s CONNECTION 'host=/nonexistent' PUBLICATION p WITH (connect = false)")
     machines.run("switchover", "--to", "n2")
     documented = set(re.findall(r"`(tideline_\w+)`", (ROOT / "docs/monitoring.md").read_text()))
     eventually(
