@@ -1,7 +1,7 @@
 # Performance of 0.2.1
 
 Five nodes on one machine, beside PostgreSQL 18.6. [Scale](scale-0.2.1.md) covers separate machines and larger data,
-and [SQL](../docs/sql.md#speed) single statements. [Targets](#targets) says which goals are met and which are missed.
+and [the last section](#single-statements) single statements. [Targets](#targets) says which goals are met and which are missed.
 
 ## Method
 
@@ -164,3 +164,68 @@ rows changed, an incremental backup read 0.25% as much and stored 0.21%.
 | Restore 3, then 10 times faster than PostgreSQL | Met | 10 to 20 times |
 | Top rate 4 times PostgreSQL's on `ledger`, 2.5 times on `uniform` | Met | 10 to 14 times, and 4.8 to 6.8 |
 | Memory within `cache_size` plus 1 GiB | Met | 2.8 GiB with a full cache of 2 GiB |
+
+## Single statements
+
+`bench/sql.py`, which `make bench` runs, times each feature on both systems. Each has one synchronous
+standby and 2 GiB of cache; PostgreSQL has 64 MB of `work_mem`, 512 MB of `maintenance_work_mem` and its
+default parallel workers. The table has 50,000 or 2,000,000 postings of about 80 bytes, with a primary
+key and one index.
+
+These are milliseconds against PostgreSQL 18, the median of three runs on an idle virtual machine with 32 AMD EPYC
+cores that also ran the clients. Short statements show the mean latency of eight clients. Runs differed by up to 80%.
+The figures of this section date from 0.2.1 or earlier.
+
+| | Tideline, small | PostgreSQL, small | Speed-up | Tideline, large | PostgreSQL, large | Speed-up |
+|---|--:|--:|--:|--:|--:|--:|
+| COPY in | 46 | 67 | 1.5 | 799 | 2,451 | 3.1 |
+| COPY out | 14.6 | 21.7 | 1.5 | 405 | 814 | 2.0 |
+| Index build | 12.3 | 22.8 | 1.9 | 455 | 686 | 1.5 |
+| Sum of a table | 2.6 | 4.7 | 1.8 | 37 | 67 | 1.8 |
+| Audit: join and group | 7.0 | 13.3 | 1.9 | 203 | 1,357 | 6.7 |
+| Bulk update of half | 9.9 | 166 | 16.9 | 370 | 7,462 | 20.1 |
+| Bulk delete of half | 13.3 | 17.7 | 1.3 | 449 | 566 | 1.3 |
+| Insert of 100 rows | 0.88 | 1.46 | 1.7 | 0.75 | 1.55 | 2.1 |
+| Upsert of 10 rows, with duplicates | 0.65 | 1.08 | 1.6 | 0.62 | 1.07 | 1.7 |
+| Connecting, with SCRAM | 19.1 | 19.3 | 1.0 | 19.0 | 19.6 | 1.0 |
+| Point read, on a standby | 0.029 | 0.086 | 3.0 | 0.030 | 0.085 | 2.9 |
+| Account statement by index, on a standby | 0.063 | 0.109 | 1.7 | 0.076 | 0.122 | 1.6 |
+| Point read, on the primary | 0.063 | 0.083 | 1.3 | 0.068 | 0.087 | 1.3 |
+| The same, unprepared | 0.066 | 0.097 | 1.5 | 0.071 | 0.112 | 1.6 |
+| Account statement by index, on the primary | 0.075 | 0.100 | 1.3 | 0.080 | 0.125 | 1.6 |
+
+- The bulk delete includes its index entries, which PostgreSQL leaves to a later `VACUUM`. Two more threads scan ahead of it.
+  Its lead is small: beside other work it ran at 0.7 to 1.3 times PostgreSQL's speed.
+- Connecting is a tie, within the difference between runs. In some runs, so are the large sum and the large delete.
+- Short reads gain from polling: while a client or a standby answers within 100 microseconds, a session waits for it
+  without sleeping, and so keeps a processor busy. Across a slower network it sleeps, and a read on the primary takes one
+  round trip to a standby longer than PostgreSQL's.
+- **On a busy machine, short reads on the primary are slower than PostgreSQL's.** With no idle processor to wake, PostgreSQL
+  answers sooner, while Tideline still waits for its standby. Reads on a standby stay about level with PostgreSQL's.
+
+These are milliseconds for the small point read, with the eight clients and both nodes on 12 cores that they shared with busy loops:
+
+| | No loops | 4 loops | 12 loops |
+|---|--:|--:|--:|
+| Tideline, on the primary | 0.053 | 0.048 | 0.165 |
+| Tideline, on a standby | 0.030 | 0.021 | 0.033 |
+| PostgreSQL | 0.085 | 0.023 | 0.029 |
+
+### Larger than the cache
+
+`bench/sql_size.py` runs these over 2.2 million rows that take ten times a cache of 64 MiB. This is one run, on an
+idle virtual machine with eight cores. The primary's memory never passed 503 MiB.
+
+| Statement | Seconds |
+|---|--:|
+| One transaction that inserts them | 2.1 |
+| COPY in; COPY out | 2.6; 2.3 |
+| Index build, on 256-byte keys | 4.7 |
+| Sort, streamed to the client | 2.2 |
+| Join of two such tables | 9.8 |
+| Grouping into a group for each row | 2.2 |
+| Update of every row | 1.7 |
+| Delete of every row, with that index | 5.3 |
+
+The same run checks an audit on a standby under load, and 2,000 writing connections. It also passes 400 MB
+through a queue table in a few seconds, which left 64 MiB of pages.

@@ -3,7 +3,7 @@
 The measure is [`payments`](../bench/README.md#the-drill): a transfer among millions of old ones, two balances, two statement entries
 and a 7 KiB receipt, on data five times the cache. Peak is 40,000 a second, which is 300 MB/s of log. **This version reaches peak for
 seconds, and does not hold it.** [Targets](#targets) lists what is met and missed. [Scale](../docs/scale.md) covers sizing, and
-[SQL](../docs/sql.md#speed) single statements.
+[0.2.1's entry](performance-0.2.1.md#single-statements) single statements.
 
 ## On separate machines
 
@@ -120,3 +120,57 @@ at the same processor cost, for a reason that is not known.
 | 130 µs of the primary's processor for a payment | Met with eight at once. **Missed** singly | 120 and 188 µs |
 | Half the processor time of 0.2.1 for a cached payment | **Missed** | 61 against 85 µs; see [the journal](threads-or-tasks.md) |
 | p99 in a backup at most 1.2 times the quiet one | Met between machines. **Missed** on a shared disk | 0.9 and 1.1 times, and up to 40 |
+
+## Schema changes
+
+`bench/schema.py` times these as [the other statements](performance-0.2.1.md#single-statements) are timed, in milliseconds, on 50,000 and 2,000,000 rows. This is one run of 0.3.0, on a 32-core virtual machine
+that other work kept fully busy. Its disk was shared too, so the short statements say little.
+
+| | Tideline, small | PostgreSQL, small | Tideline, large | PostgreSQL, large |
+|---|--:|--:|--:|--:|
+| Index on an expression | 66 | 66 | 1,048 | 1,117 |
+| Index with `INCLUDE` | 33 | 48 | 886 | 926 |
+| Index with a pattern class | 41 | 63 | 970 | 1,398 |
+| Index, concurrently | 33 | 80 | 759 | 1,359 |
+| Adding a foreign key | 20 | 18 | 601 | 1,245 |
+| Validating a check | 14 | 19 | 171 | 169 |
+| Renaming a column | 2.1 | 8.7 | 1.4 | 3.9 |
+| Dropping a column | 2.0 | 10 | 1.3 | 3.5 |
+| Change of type, with a rewrite | 77 | 103 | 1,200 | 3,182 |
+| The same, without | 1.8 | 10 | 2.6 | 5.0 |
+| Bulk insert of children | 158 | 384 | 6,187 | 22,532 |
+| Cascade from half the parents | 91 | 53 | 3,234 | 2,716 |
+| Insert of a child | 2.5 | 8.8 | 2.0 | 1.7 |
+| The same, all of one parent | 2.8 | 8.9 | 2.0 | 1.5 |
+| The same, deferred | 2.8 | 7.1 | 1.8 | 1.5 |
+| `FOR SHARE` of a row | 0.6 | 7.9 | 0.1 | 1.5 |
+
+- A cascade is slower than PostgreSQL's. It removes index entries at once, which PostgreSQL leaves to `VACUUM`.
+- `payments` with a key from its entries to its accounts kept 95% to 108% of its rate in three runs. The key adds 9% to a session's instructions.
+- During builds on 10 million rows, under half the top rate, the payments' p99 was 23 ms against a quiet 21 ms. Those are medians of five.
+
+## What clients and tools use
+
+`bench/sql_clients.py` times these on Tideline and PostgreSQL 18, each with one synchronous standby. Small is 50,000 rows
+and 50 tables; large is 1,000,000 rows and 1,000 tables. These are milliseconds from one run of 0.3.0 on a 32-core virtual machine
+that other work kept at a load of 60 to 130. Runs differed up to threefold. Short statements show the mean of eight clients.
+
+| | Tideline, small | PostgreSQL, small | Tideline, large | PostgreSQL, large |
+|---|--:|--:|--:|--:|
+| COPY in, with an enum and a domain | 69 | 105 | 565 | 1,406 |
+| Totals by enum | 5.0 | 8.1 | 84 | 78 |
+| A cursor `WITH HOLD` over all rows | 10.6 | 8.8 | 179 | 143 |
+| A domain's new check | 9.2 | 12.8 | 46 | 102 |
+| Creating the tables | 317 | 762 | 17,953 | 10,197 |
+| Update of an enum and a domain | 4.7 | 6.9 | 4.1 | 4.7 |
+| The same under an advisory lock | 5.9 | 3.7 | 3.1 | 2.6 |
+| Advisory lock and unlock | 1.37 | 0.06 | 1.37 | 0.05 |
+| The same, all on one key | 4.5 | 1.5 | 4.0 | 1.5 |
+| A table's row in `information_schema.tables` | 0.77 | 0.04 | 1.26 | 0.05 |
+| Its rows in `information_schema.columns` | 0.95 | 0.39 | 1.16 | 0.48 |
+| `pg_dump --schema-only` | 41 | 102 | 236 | 311 |
+| `pg_dump` | 60 | 120 | 633 | 642 |
+
+- An advisory lock and a read of the catalog each wait for a standby's confirmation, which PostgreSQL does not. On so busy a
+  machine that is most of their time.
+- A DDL statement loads the whole catalog again, so its time grows with the number of tables: 18 ms on average on the way to 1,000.
