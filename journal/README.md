@@ -29,9 +29,10 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Limping](limping.md) | How to tell a slow primary from a loaded one |
 | [Rejoin](rejoin.md) | To write only saved pages, so that most rewinds copy nothing |
 | [The way back](way-back.md) | To take log at once, and weigh a catch-up by pages meanwhile |
-| [A rejoin's intake](rejoin-intake.md) | Where a rejoin's time goes, three changes to it, and why it still reads all page versions |
+| [A rejoin's intake](rejoin-intake.md) | Where a rejoin's time goes, and three changes to it |
 | [A rejoin's pipeline](rejoin-pipeline.md) | What holds a rejoin back once receipts stay in the log |
 | [Taking log in](taking-log-in.md) | Patch files read in waves, and fewer copies on a standby |
+| [Summaries of versions](version-summaries.md) | To read and check page versions a block at a time |
 | [Resuming a resync](resuming-a-resync.md) | A mark in the control file, and no empty pages on the link |
 | [Catching up on a saturated disk](catching-up-under-overload.md) | What share of the disk a returning node gets |
 | [Comparing pages](compare.md) | How to compare nodes that are never at one position |
@@ -88,6 +89,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Casing](unicode-casing.md) | To case text as in Unicode, by a rule that the shard stores |
 | [The common functions](common-functions.md) | Rows as JSON without a row type, which captures are refused, and speed beside PostgreSQL |
 | [Applications](applications.md) | To build what real frameworks send |
+| [Frameworks and reports](frameworks-and-reports.md) | Django's and SQLAlchemy's tests; full joins, grouping sets and materialized views |
 
 ## Processor time
 

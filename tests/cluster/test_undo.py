@@ -1,4 +1,4 @@
-"""The steps of "Undoing a mistake" in docs/backup.md, under load."""
+"""The steps of "Undoing a mistake" in docs/rollback.md, under load."""
 
 import subprocess
 
