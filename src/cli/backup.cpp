@@ -309,6 +309,8 @@ Result<> init(const BackupFlags& flags) {
   const bool is_new = !repository->connect({});
   TRY(repository->adopt({}));
   if (flags.repo.second) {
+    if (!TRY(repo::pin_for_other(*repository, link.config().repo, {})))
+      TRY(repo::move_pin_for_other(*repository, Lsn(), link.config().repo, {}));
     fmt::print("{} is this shard's second repository.{}\n", config.repo,
                is_new ? " If it replaces a lost one, restart the nodes in turn." : "");
     return {};

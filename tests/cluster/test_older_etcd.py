@@ -587,6 +587,31 @@ def test_a_damaged_pulse_does_not_vouch_for_an_older_disk(lone_node, run_dir, ne
     assert lone_node.sql(PAID) == ([] if newest_log == "lost" else [(1, 5)])
 
 
+def test_a_pulse_speaks_for_log_that_the_repository_has_lost(new_shard, folder, run_dir):
+    repo = folder / "repo"
+    shard = new_shard().up("--repo", repo, standbys=0)
+    shard.sql(Payments.TABLE)
+    shard.await_archive()
+    shard.down()
+    shutil.copytree(shard.dir, folder / "older")
+    older_log = set(repo.glob("log/*"))
+    shard.run("cluster", "up")
+    shard.sql("INSERT INTO payments VALUES (1, 5)")
+    shard.await_archive()
+    for _ in range(3):  # The first may have been under way.
+        seen = set(repo.glob("pulses/[0-9]*"))
+        eventually("another pulse", lambda seen=seen: set(repo.glob("pulses/[0-9]*")) - seen)
+    shard.down()
+    for lost in [run_dir, shard.dir, *(set(repo.glob("log/*")) - older_log)]:
+        shutil.rmtree(lost)
+    (folder / "older").rename(shard.dir)
+    shard.run("cluster", "start", "etcd")
+    shard.run("cluster", "start", "n1")
+    assert not leader_or_reason(shard, "n1", "is an older copy")
+    shard.run("failover", "--accept-data-loss", "--without-repository")
+    assert shard.sql(PAID) == []
+
+
 def test_a_single_node_on_older_files_waits_for_the_repository(lone_node, run_dir):
     crash_after_a_copy_and_a_payment(lone_node, run_dir)
     for file in [file for file in (lone_node.dir / "n1").rglob("*") if file.is_file()]:

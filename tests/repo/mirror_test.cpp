@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "repo/archive/claim.h"
 #include "repo/backup/manifest.h"
 #include "repo/fixture.h"
 #include "repo/minio.h"
@@ -46,6 +47,18 @@ class TwoRepositories : public testing::Test {
     testing::AssertionResult restored = shard.restores({.backup = backup}, end);
     shard.repository = first;
     return restored;
+  }
+  // Another node then leads, from before all that `meanwhile` logs.
+  void abandon(const std::function<void()>& meanwhile) {
+    shard.second.follow(shard.first);
+    const Lsn fork = shard.commit_many(5);
+    shard.second.catch_up_with(shard.first);
+    shard.second.stop_following();
+    meanwhile();
+    archiver.reset();
+    shard.forget_commits_past(fork);
+    shard.lead(shard.second);
+    must(claim(*first, shard.primary->log->history(), {}));
   }
 
   Shard shard;
@@ -130,6 +143,64 @@ TEST_F(TwoRepositories, AHoleIsFilledBeforeThePinPassesIt) {
   must(second->remove(must(must(ArchiveIndex::open_timeline(*second, 0, {})).covering(lost))->key, {}));
   must(catch_up());
   EXPECT_TRUE(second_restores("a"));
+}
+
+TEST_F(TwoRepositories, ANewOneGetsTheBackupsThatOutliveTheLogOnce) {
+  for (const char* id : {"a", "b", "c"}) take(shard, id);
+  Keep keep(3);
+  keep.log = {Duration(), 1};
+  must(expire(*first, keep, false, {}));
+  ASSERT_TRUE(shard.listed("a").outlives_log);
+  add_second();
+  must(catch_up());
+  EXPECT_THAT(in_second(), ElementsAre("a", "b", "c"));
+
+  must(expire(*second, 1, false, {}));
+  must(catch_up());
+  EXPECT_THAT(in_second(), ElementsAre("c"));
+}
+
+TEST_F(TwoRepositories, AKeptBackupOfAnAbandonedHistoryIsCopied) {
+  take(shard, "a");
+  abandon([&] {
+    take(shard, "kept", true);
+    must(keep_backup(*first, "kept", {}));
+  });
+  take(shard, "b");
+  add_second();
+  must(catch_up());
+  EXPECT_TRUE(second_restores("a"));
+  shard.repository = second;
+  const Result<RestorePlan> plan = shard.plan({.backup = "kept", .timeline = {1}});
+  ASSERT_TRUE(plan);
+  EXPECT_EQ(plan->target, shard.listed("kept").end);
+  EXPECT_TRUE(shard.restore_into(shard.dir.path() / "restored", *plan));
+}
+
+TEST_F(TwoRepositories, APinOnAnAbandonedHistorySparesTheNewOne) {
+  add_second();
+  take(shard, "a");
+  abandon([&] {
+    take(shard, "abandoned");
+    take(shard, "pinned");
+    must(catch_up());
+  });
+  take(shard, "b");
+  Keep keep(1);
+  keep.grace = {};
+  EXPECT_EQ(must(expire(*first, keep, true, {})).log_kept_from, shard.listed("a").start);
+}
+
+TEST_F(TwoRepositories, AnOldCopyGetsItsBackupsAgainAtOnce) {
+  add_second();
+  take(shard, "a");
+  take(shard, "b");
+  must(catch_up());
+  Mirror mirror(first, second, shard.primary->log->history());
+  must(mirror.catch_up({}, {}));
+  must(remove_tree(far / "backups/b"));
+  must(mirror.catch_up({}, {}));
+  EXPECT_THAT(in_second(), ElementsAre("a", "b"));
 }
 
 TEST_F(TwoRepositories, AnEmptyPlaceIsNotBegunTwice) {

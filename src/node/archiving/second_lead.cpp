@@ -81,6 +81,7 @@ Result<> SecondLead::pass_on_settings(const std::stop_token& stop) {
   repo::Repository& second = *links_.repo.second();
   const StoredSettings stored = TRY(repo::load_settings(second, stop));
   if (stored.values != settings.values || stored.files != settings.files) {
+    TRY(second.connect_to_write(stop));
     TRY(repo::require_admitted(second, history_, stop));
     settings.version = std::max(version, stored.version + 1);
     TRY(repo::store_settings(second, settings, stop));

@@ -1,6 +1,7 @@
 #include "node/repository/repository_link.h"
 
 #include "node/config/repo_settings.h"
+#include "repo/upkeep/mirror.h"
 
 namespace tideline {
 
@@ -15,6 +16,11 @@ Result<> RepositoryLink::open(const std::string& shard_id, RecordCache& records,
   auto opened = TRY(repo::Repository::open(options_for(config_), tally_keeper_->tally()));
   std::shared_ptr<repo::Repository> second;
   if (!config_.second_repo.empty()) second = TRY(repo::Repository::open(options_for(config_.for_second())));
+  if (second) {
+    second->make_second_to(*opened, [first = url()](repo::Repository& self, const std::stop_token& stop) {
+      return repo::require_paired(self, first, stop);
+    });
+  }
   const MutexLock lock(reloading_);
   repository_ = std::move(opened);
   second_ = std::move(second);

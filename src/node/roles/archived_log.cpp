@@ -1,5 +1,7 @@
 #include "node/roles/archived_log.h"
 
+#include <ranges>
+
 #include "base/logging.h"
 #include "node/common/time_limit.h"
 #include "repo/archive/claim.h"
@@ -22,6 +24,14 @@ Result<repo::EndWitnesses> read_witnesses(repo::Repository& repository, Witnesse
   return repo::EndWitnesses{.pulses = std::move(last.intact), .damaged_pulses = std::move(last.damaged)};
 }
 
+ArchivedLog vouched_for(const repo::EndWitnesses& witnesses, const repo::ArchiveIndex& index, Lsn end) {
+  for (const repo::Pulse& pulse : std::views::reverse(witnesses.pulses)) {
+    if (!repo::EndWitnesses{.pulses = {pulse}}.confirm_newest(index, end))
+      return {pulse.history, pulse.archived};
+  }
+  return {index.history(), end};
+}
+
 Result<Glance> read(repo::Repository& repository, const ShardRecord& record, const History& known,
                     Witnesses wanted, const std::stop_token& stop) {
   TRY(repository.connect(stop));
@@ -29,10 +39,13 @@ Result<Glance> read(repo::Repository& repository, const ShardRecord& record, con
   repo::ArchiveIndex index =
       TRY(repo::own_archive(repository, {record.timeline, known, record.lossy_timeline}, stop));
   const Lsn end = TRY(index.end());
-  TRY(witnesses.confirm_newest(index, end));
+  const Result<> whole = witnesses.confirm_newest(index, end);
+  if (wanted == Witnesses::kAll) TRY(whole);
   const std::uint64_t notice = wanted == Witnesses::kPulses ? TRY(repo::newest_notice(repository, stop)) : 0;
-  const Result<> intact = witnesses.confirm_intact(index, end, true);
-  return Glance{{index.history(), end, notice}, intact ? std::nullopt : std::optional(intact.error())};
+  const Result<> intact = whole ? witnesses.confirm_intact(index, end, true) : whole;
+  return Glance{{index.history(), end, notice},
+                intact ? std::nullopt : std::optional(intact.error()),
+                vouched_for(witnesses, index, end)};
 }
 
 Result<Glance> read_within(Duration limit, repo::Repository& repository, const ShardRecord& record,
@@ -42,6 +55,14 @@ Result<Glance> read_within(Duration limit, repo::Repository& repository, const S
   if (!archive && over.token().stop_requested() && !stop.stop_requested())
     return fail(ErrorCode::kTimeout, "{} does not answer", repository.url());
   return archive;
+}
+
+// The second repository may not have heard yet that its history was given up.
+bool carries_on(const ArchivedLog& second, const ArchivedLog& first, const ShardRecord& record) {
+  const std::uint64_t least_timeline = std::max(first.history.newest().number, record.last_loss());
+  return second.end > first.end && second.history.newest().number >= least_timeline &&
+         !predates_rollback(record, second.as_report()) &&
+         second.history.fork_from(first.history) >= first.end;
 }
 
 }  // namespace
@@ -82,19 +103,31 @@ Result<FurthestArchive> account_for_archives(const RepositoryLink& link, const S
     return first;
   }
   const ArchivedLog second{seen->archive.history, seen->archive.end};
-  // It may not have heard yet that its history was given up.
-  const std::uint64_t least_timeline = std::max(first.log.history.newest().number, record.last_loss());
-  const bool carries_on = second.end > first.log.end && second.history.newest().number >= least_timeline &&
-                          !predates_rollback(record, second.as_report()) &&
-                          second.history.fork_from(first.log.history) >= first.log.end;
-  return carries_on ? FurthestArchive{second, link.second()} : std::move(first);
+  return carries_on(second, first.log, record) ? FurthestArchive{second, link.second()} : std::move(first);
 }
 
-std::optional<Glance> glance_at_archive(Links& links, const ShardRecord& record, const History& known,
-                                        Duration patience, const std::stop_token& stop) {
-  if (!links.repo.repository()) return std::nullopt;
-  auto archive = read_within(patience, *links.repo.repository(), record, known, Witnesses::kPulses, stop);
-  return archive ? std::optional(*std::move(archive)) : std::nullopt;
+Glances glance_at_archives(Links& links, const ShardRecord& record, const History& known, Duration patience,
+                           const std::stop_token& stop) {
+  const auto glance = [&](repo::Repository& repository, Duration limit) {
+    auto archive = read_within(limit, repository, record, known, Witnesses::kPulses, stop);
+    return archive ? std::optional(*std::move(archive)) : std::nullopt;
+  };
+  Glances seen;
+  if (!links.repo.repository()) return seen;
+  ArchivedLog second;
+  const std::size_t count = links.repo.second() ? 2 : 1;
+  (void)parallel_for("glance", count, count, [&](std::size_t index) -> Result<> {
+    if (index == 0) {
+      seen.first = glance(*links.repo.repository(), patience);
+    } else {
+      const Duration limit = std::min(patience, links.config.failover_timeout + kLongestReadOfSecond);
+      second = glance(*links.repo.second(), limit).value_or(Glance()).proven;
+    }
+    return {};
+  });
+  if (seen.first) seen.proven = seen.first->proven;
+  if (carries_on(second, seen.proven, record)) seen.proven = std::move(second);
+  return seen;
 }
 
 }  // namespace tideline

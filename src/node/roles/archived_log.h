@@ -28,12 +28,17 @@ struct Glance {
   // Why the archive may once have held more. It can then show that the nodes are behind, but not that they
   // are current.
   std::optional<Error> unsure;
+  ArchivedLog proven;  // The archive, or more if a pulse shows that it has lost some.
+};
+
+struct Glances {
+  std::optional<Glance> first;  // Nothing unless it answers in time.
+  ArchivedLog proven;           // By either repository.
 };
 
 // For a step that gives up nothing as far as the members and the record know, and so must not depend on the
-// repository. Nothing unless it answers within `patience`.
-[[nodiscard]] std::optional<Glance> glance_at_archive(Links& links, const ShardRecord& record,
-                                                      const History& known, Duration patience,
-                                                      const std::stop_token& stop);
+// repositories.
+[[nodiscard]] Glances glance_at_archives(Links& links, const ShardRecord& record, const History& known,
+                                         Duration patience, const std::stop_token& stop);
 
 }  // namespace tideline

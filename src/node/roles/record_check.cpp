@@ -136,15 +136,15 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
         (doubt == Doubt::kUnlessWitnessed && std::ranges::none_of(probed, &NodeReport::monitors_record));
     const Duration patience =
         links.config.failover_timeout + (sole_witness ? kWaitForSoleWitness : Duration());
-    const std::optional<Glance> seen =
-        glance_at_archive(links, record, standing.report().history, patience, stop);
+    const Glances glances = glance_at_archives(links, record, standing.report().history, patience, stop);
+    const std::optional<Glance>& seen = glances.first;
     const auto witness = [&](Reports reports) {
       if (proof != Proof::kWitness) return Result<>();
       if (record.members.size() == 1 && (!seen || seen->unsure))
         return require_archive(links, record, reports.front(), seen, stop);
       return require_witness(record, reports, doubt, seen);
     };
-    archive = seen.value_or(Glance()).archive;
+    archive = glances.proven;
     if (!archive.is_ahead_of(record, probed) || was_given_up(archive, record)) return witness(probed);
     // A primary that still runs may have saved that since the probe.
     const std::vector<NodeReport> later =

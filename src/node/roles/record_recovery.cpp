@@ -61,10 +61,9 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   const std::array own{standing.report()};
   const ArchivedLog archive =
       losses.members.empty() && !losses.repository
-          ? glance_at_archive(links, known, own[0].history, links.config.failover_timeout,
-                              standing.stopping())
-                .value_or(Glance())
-                .archive
+          ? glance_at_archives(links, known, own[0].history, links.config.failover_timeout,
+                               standing.stopping())
+                .proven
           : TRY(account_for_archive(links.repo.repository().get(), known, own[0].history, own, losses,
                                     standing.stopping()));
   std::vector<NodeReport> probed = TRY(ask_everyone(standing, links, record, {.patience = kPatience}));

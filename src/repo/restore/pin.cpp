@@ -28,6 +28,10 @@ Result<std::vector<Pin>> stored_pins(Repository& repository, const std::stop_tok
 
 bool Pin::is_for_other() const { return id >= kFirstIdForOther && id < kFirstIdForOther + kIdsForOther; }
 
+bool Pin::is_for(const std::string& other_url) const {
+  return is_for_other() && holder == holder_for(other_url);
+}
+
 Result<std::vector<Pin>> named_pins(Repository& repository, const std::stop_token& stop) {
   std::vector<Pin> pins = TRY(stored_pins(repository, stop));
   std::uint64_t last = 0;
@@ -57,7 +61,7 @@ Result<> move_pin_for_other(Repository& repository, Lsn from, const std::string&
 Result<std::optional<Pin>> pin_for_other(Repository& repository, const std::string& other_url,
                                          const std::stop_token& stop) {
   for (Pin& pin : TRY(list_pins(repository, stop))) {
-    if (pin.is_for_other() && pin.holder == holder_for(other_url)) return std::move(pin);
+    if (pin.is_for(other_url)) return std::move(pin);
   }
   return std::nullopt;
 }

@@ -15,6 +15,7 @@ struct Pin {
 
   // Whether it stands for what the shard's other repository lacks.
   [[nodiscard]] bool is_for_other() const;
+  [[nodiscard]] bool is_for(const std::string& other_url) const;
   // As an operator gives it.
   [[nodiscard]] std::string name() const { return fmt::format("{:016x}", id); }
   [[nodiscard]] std::string describe() const;

@@ -29,6 +29,8 @@ struct Repository::Shared {
   RepositoryOptions options;  // Only the key changes, under the mutex.
   const std::unique_ptr<Store> store;
   const std::shared_ptr<Tally> tally;
+  std::shared_ptr<Shared> first;  // Only a second repository has these two.
+  WriteCheck may_write;
   std::atomic<bool> objects_stay = false;
   std::atomic<bool> keeps_removed = false;
   Mutex mutex;
@@ -144,6 +146,7 @@ Result<> Repository::connect_to_write(const std::stop_token& stop) {
   shared_->tally->catch_up(stop);
   TRY(connect(stop));
   TRY(patiently(stop, [&] { return confirm_current(stop); }));
+  if (shared_->may_write) TRY(shared_->may_write(*this, stop));
   TRY(patiently(stop, [&] { return check_that_objects_stay(stop); }));
   return prepare(stop);
 }
@@ -226,7 +229,27 @@ Result<> Repository::confirm_present(const std::stop_token& stop) {
   return present;
 }
 
+void Repository::make_second_to(const Repository& first, WriteCheck may_write) {
+  shared_->first = first.shared_;
+  shared_->may_write = std::move(may_write);
+}
+
+// A link, a mount or another host name hides that from the settings. Each identity has a random salt.
+Result<> Repository::require_own_place() const {
+  if (!shared_->first) return {};
+  const auto identity_of = [](Shared& shared) {
+    const std::lock_guard lock(shared.mutex);
+    return shared.identity;
+  };
+  if (const Bytes own = identity_of(*shared_); own.empty() || own != identity_of(*shared_->first)) return {};
+  return fail(ErrorCode::kInvalid,
+              "{} is the first repository by another name, or a copy of it; give second_repo an empty place "
+              "of its own",
+              url());
+}
+
 Result<> Repository::confirm_current(const std::stop_token& stop) {
+  TRY(require_own_place());
   return TRY(shared_->tally->is_current(store(), stop)) ? Result<>() : refuse_as_stale(stop);
 }
 
@@ -241,8 +264,8 @@ Result<> Repository::refuse_as_stale(const std::stop_token& stop) {
   return fail(
       ErrorCode::kUnavailable,
       "{} is an old copy of the repository, and lacks what the shard has stored since. Check the mount or "
-      "the address; if the newer one is lost, accept this one with `tideline backup init`",
-      url());
+      "the address; if the newer one is lost, accept this one with `tideline backup init{}`",
+      url(), shared_->first ? " --second" : "");
 }
 
 // The place may be swapped at any moment, either way. So whatever changes it, or says what it lacks, is

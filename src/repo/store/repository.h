@@ -43,6 +43,11 @@ class Repository {
   // Takes new S3 credentials, and a new key unless one has been accepted.
   void reload(const RepositoryOptions& options);
 
+  // Before any other use. From then on, a place that proves to be `first` by another name is refused, and
+  // connect_to_write() also asks `may_write`.
+  using WriteCheck = std::function<Result<>(Repository&, const std::stop_token&)>;
+  void make_second_to(const Repository& first, WriteCheck may_write);
+
   // Makes the place this shard's repository, unless it already is. kDenied if it is another's.
   [[nodiscard]] Result<> create(const std::stop_token& stop);
   // The same on an operator's word, which also makes the nodes accept an old copy.
@@ -108,6 +113,7 @@ class Repository {
   Result<const Codec*> codec(const std::stop_token& stop);
   Result<> accept_identity(ByteView identity);
   Result<> confirm_present(const std::stop_token& stop);
+  Result<> require_own_place() const;
   Result<> refuse_as_stale(const std::stop_token& stop);
   Result<> put_encoded(const std::string& key, ByteView contents, Blob& scratch, const std::stop_token& stop,
                        Pace pace);

@@ -34,6 +34,20 @@ bool lacks_room(const Result<T>& outcome) {
   return !outcome && outcome.error().code == ErrorCode::kDiskFull;
 }
 
+// The pin for the other repository rests at a backup's start. If a rollback has since abandoned that backup,
+// the other repository may lack all that followed the last one before it.
+Lsn place_on(const History& history, const Pin& pin, const std::vector<BackupInfo>& backups) {
+  const auto abandoned = std::ranges::find_if(backups, [&](const BackupInfo& backup) {
+    return backup.start == pin.from && backup.abandoned_by(history);
+  });
+  if (!pin.is_for_other() || abandoned == backups.end()) return pin.from;
+  Lsn place;
+  for (const BackupInfo& backup : std::ranges::subrange(backups.begin(), abandoned)) {
+    if (backup.restorable_on(history)) place = std::min(backup.start.value_or(Lsn()), pin.from);
+  }
+  return place;
+}
+
 class Expirer {
  public:
   Expirer(Repository& repository, Duration grace, bool dry_run, std::stop_token stop)
@@ -242,7 +256,8 @@ class Expirer {
     const BackupInfo* with_log = keep.log ? TRY(first_with_log(earlier, keep, archive, damage)) : oldest_kept;
     if (oldest_kept != nullptr) oldest_kept = with_log == nullptr ? nullptr : std::min(oldest_kept, with_log);
     held_ = TRY(held_by_readers(repository_, !dry_run_, stop_)).value_or(Lsn::max());
-    const std::vector<Pin> pins = TRY(named_pins(repository_, stop_));
+    std::vector<Pin> pins = TRY(named_pins(repository_, stop_));
+    for (Pin& pin : pins) pin.from = place_on(archive.history(), pin, earlier);
     Lsn spared_from = held_;
     for (const Pin& pin : pins) spared_from = std::min(spared_from, pin.from);
     std::set<std::string> outdated;

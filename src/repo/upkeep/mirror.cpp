@@ -35,15 +35,18 @@ class Round {
     TRY(look());
     if (end_ == Lsn()) return false;
     const std::optional<Pin> pin = TRY(pin_for_other(source_, target_->url(), stop_));
-    const Lsn from = std::max(floor_, pin ? std::min(pin->from, newest_shared_start()) : Lsn());
-    if (!pin) TRY(move_pin_for_other(source_, from, target_->url(), stop_));
+    // The target has had its chance at every backup before here. That must outlast a round that is cut short.
+    const Lsn passed = pin ? std::min(pin->from, newest_shared_start()) : Lsn();
+    if (!pin || pin->from != passed) TRY(move_pin_for_other(source_, passed, target_->url(), stop_));
+    const Lsn from = std::max(floor_, passed);
 
     std::vector<const BackupInfo*> lacking;
-    const std::set<std::string> old = old_ones_to_keep();
+    const std::set<std::string> old = old_ones_to_keep(passed);
     for (const BackupInfo& backup : backups_) {
-      if (backup.restorable_on(history_) && twin_of(backup) == nullptr &&
-          (is_due(backup, from) || old.contains(backup.id)))
-        lacking.push_back(&backup);
+      const bool wanted = backup.restorable_on(history_)
+                              ? is_due(backup, from) || old.contains(backup.id)
+                              : backup.kept_by_hand && backup.abandoned_by(history_);
+      if (wanted && twin_of(backup) == nullptr) lacking.push_back(&backup);
     }
     // Years of old ones must not hold up those that restore the present.
     std::ranges::stable_partition(lacking, [&](const BackupInfo* backup) { return is_due(*backup, from); });
@@ -52,7 +55,9 @@ class Round {
 
     Lsn needed = Lsn::max();
     for (const BackupInfo* backup : std::vector(lacking)) {
-      const bool has_log = backup->end <= end_;
+      // Log of an abandoned history must not pass for the target's newest.
+      const bool has_log =
+          backup->abandoned_by(history_) ? history_.entries().back().start < end_ : backup->end <= end_;
       const Result<> copied = has_log ? copy_chain(*backup) : Result<>();
       if (!copied) TRY(note(fail(copied.error().context(fmt::format("copying backup {}", backup->id)))));
       if (has_log && copied) std::erase(lacking, backup);
@@ -69,7 +74,7 @@ class Round {
       if (!backup.ended_at) needed = std::min(needed, *backup.start);
       if (backup.restorable_on(history_) && backup.end <= end_) reached = std::max(reached, *backup.start);
     }
-    if (const Lsn place = std::min(needed, reached); place != (pin ? pin->from : from))
+    if (const Lsn place = std::min(needed, reached); place != passed)
       TRY(move_pin_for_other(source_, place, target_->url(), stop_));
     // One that is just starting has no position yet.
     const auto has_ended = [](const BackupInfo& backup) { return backup.ended_at.has_value(); };
@@ -87,8 +92,7 @@ class Round {
     TRY(require_admitted(*target_, history_, stop_));
     backups_ = TRY(list_backups(source_, stop_));
     held_ = TRY(list_backups(*target_, stop_));
-    source_log_ = TRY(ArchiveIndex::open(source_, history_, stop_));
-    target_log_ = TRY(ArchiveIndex::open(*target_, history_, stop_));
+    TRY(open_logs(history_));
     floor_ = end_ = TRY(target_log_->end());
     for (const ArchiveIndex::Stream& stream : target_log_->streams())
       floor_ = std::min(floor_, stream.name.first);
@@ -138,12 +142,12 @@ class Round {
            });
   }
 
-  [[nodiscard]] std::set<std::string> old_ones_to_keep() const {
+  [[nodiscard]] std::set<std::string> old_ones_to_keep(Lsn passed) const {
     std::set<std::string> ids;
     if (!options_.months) return ids;
     std::vector<BackupInfo> both = held_;
     for (const BackupInfo& backup : backups_) {
-      if (backup.kept_by_hand) ids.insert(backup.id);
+      if (backup.kept_by_hand || (backup.outlives_log && backup.start >= passed)) ids.insert(backup.id);
       if (backup.restorable_on(history_)) both.push_back(backup);
     }
     const Months covered = last_months(held_, held_.size());
@@ -153,11 +157,24 @@ class Round {
     return ids;
   }
 
+  Result<> open_logs(const History& history) {
+    source_log_ = TRY(ArchiveIndex::open(source_, history, stop_));
+    target_log_ = TRY(ArchiveIndex::open(*target_, history, stop_));
+    return {};
+  }
+
+  Result<History> history_of(const BackupInfo& backup) const {
+    if (!backup.abandoned_by(history_)) return history_;
+    const ArchiveIndex archive = TRY(
+        ArchiveIndex::open_timeline(source_, backup.timeline.number, stop_, id_prefix_of(backup.timeline)));
+    return archive.history();
+  }
+
   Result<> copy_log(Lsn from, Lsn to) {
     // The chunks' streams may begin earlier than the target's own, and nothing is lost for that.
     TRY(target_log_->record_expiry(floor_));
     TRY(copy_.copy_log(*source_log_, from, to));
-    target_log_ = TRY(ArchiveIndex::open(*target_, history_, stop_));
+    target_log_ = TRY(ArchiveIndex::open(*target_, source_log_->history(), stop_));
     return {};
   }
 
@@ -186,10 +203,11 @@ class Round {
     // With the last byte before it, so that even a backup without log of its own has a chunk at its end mark.
     const Lsn start = replay_start_of(backup, backups_);
     const Lsn before(std::max<std::uint64_t>(start.offset(), 1) - 1);
-    target_log_ = TRY(ArchiveIndex::open(*target_, history_, stop_));
+    TRY(open_logs(TRY(history_of(backup))));
     for (const Gap& gap : TRY(target_log_->gaps(before, backup.end))) TRY(copy_log(gap.from, gap.to));
     TRY(target_log_->require(start, backup.end));
-    if (start < floor_) TRY(store_mark(*target_, KeptMark::kOutlivesLog, backup, stop_));
+    if (start < floor_ || backup.abandoned_by(history_))
+      TRY(store_mark(*target_, KeptMark::kOutlivesLog, backup, stop_));
     TRY(copy_.copy_backup(backup.id));
     held_.emplace_back(backup).kept_by_hand = false;
     report_info("backup.copied", "backup {} is in {} too", backup.id, target_->url());
@@ -225,6 +243,8 @@ class Round {
 Result<> Mirror::catch_up(const Options& options, const std::stop_token& stop) {
   std::vector<std::string> names = TRY(list_backup_ids(*source_, stop));
   std::ranges::move(TRY(mark_names(*source_, stop)), std::back_inserter(names));
+  // An old copy may have taken the target's place.
+  std::ranges::move(TRY(list_backup_ids(*target_, stop)), std::back_inserter(names));
   if (names == settled_ && now() < settled_until_) return last_;
   settled_.reset();
   Round round(*source_, target_, history_, options, stop);
@@ -233,6 +253,17 @@ Result<> Mirror::catch_up(const Options& options, const std::stop_token& stop) {
       now() + (is_done ? kLongestRest : std::min<Duration>(kRestForEachName * std::ssize(names), 1min));
   settled_ = std::move(names);
   return last_ = round.trouble();
+}
+
+Result<> require_paired(Repository& second, const std::string& first_url, const std::stop_token& stop) {
+  for (const Pin& pin : TRY(list_pins(second, stop))) {
+    if (!pin.is_for_other() || pin.holder.empty() || pin.is_for(first_url)) continue;
+    return fail(ErrorCode::kConflict,
+                "{} goes with {}. If this shard is a copy, give it a `second_repo` of its own. If it is the "
+                "original, and its `repo` has changed, run `tideline backup init --second`",
+                second.url(), pin.holder);
+  }
+  return {};
 }
 
 Result<> found_second(Repository& first, Repository& second, const std::stop_token& stop) {

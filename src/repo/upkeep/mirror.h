@@ -11,8 +11,8 @@ namespace tideline::repo {
 class Mirror {
  public:
   struct Options {
-    // Given, backups that are older than the target's log are copied too: those that are kept by hand, and
-    // one for each of so many months.
+    // Given, backups that are older than the target's log are copied too: those that are kept by hand,
+    // one for each of so many months, and those that it has never had.
     std::optional<std::size_t> months;
     std::shared_ptr<Leftover> leftover;
     // Hears how many backups the target lacks, and when the oldest of them ended.
@@ -22,18 +22,23 @@ class Mirror {
   Mirror(std::shared_ptr<Repository> source, std::shared_ptr<Repository> target, History history)
       : source_(std::move(source)), target_(std::move(target)), history_(std::move(history)) {}
 
-  // Does what can be done now, and costs two listings if nothing has changed. A backup waits for its log. One
-  // that cannot be copied is the error, but holds up no other.
+  // Does what can be done now, and costs three listings if nothing has changed. A backup waits for its log.
+  // One that cannot be copied is the error, but holds up no other.
   [[nodiscard]] Result<> catch_up(const Options& options, const std::stop_token& stop);
 
  private:
   const std::shared_ptr<Repository> source_;
   const std::shared_ptr<Repository> target_;
   const History history_;
-  std::optional<std::vector<std::string>> settled_;  // The source's names at the last round.
+  std::optional<std::vector<std::string>> settled_;  // The backups' and marks' names at the last round.
   Instant settled_until_;
   Result<> last_;
 };
+
+// kConflict if its pin is for another first repository. A copy of the shard that was given only a `repo` of
+// its own would otherwise pass there for the original's successor.
+[[nodiscard]] Result<> require_paired(Repository& second, const std::string& first_url,
+                                      const std::stop_token& stop);
 
 // Begins the second repository, unless the first shows that it was begun before: an unmounted disk must not
 // become a new one.
