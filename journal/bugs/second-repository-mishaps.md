@@ -10,7 +10,7 @@ incrementals lost nothing in three runs, and neither did a rebuild from the seco
 | With `second_repo` a link to the first, `second_backup_keep=1` removed backups that `backup_keep=0` kept | Only the settings' text was compared | The second refuses a place with the first's identity |
 | A copy of the shard with its own `repo` became the successor in the original's second, which then restored the copy's rows | Only the first noticed that every node had moved | The second's pin names its first, and another needs `backup init --second` |
 | `status` said "has every backup" of a new second that lacked some, so a move to a new key would lose them | Backups that outlive the log by `log_keep`, and kept ones of an abandoned history, were never due | Both are copied |
-| It said so too after an old copy of the second was accepted | A round rested for ten minutes unless the source's names changed | The target's names count too |
+| It said so too after an old copy of the second was accepted | A round rested for ten minutes unless the source's names changed | The target's names count too, and only a round that finds nothing lacking rests that long |
 | After a rollback while the second was away, expiry left it a gap | The pin's position was of the abandoned history, and past the new log | Expiry reads such a pin as the start of the last backup before it |
 
 ## Options that were not taken

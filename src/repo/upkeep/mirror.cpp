@@ -53,6 +53,7 @@ class Round {
     tell(lacking);
     for (const Gap& gap : TRY(lost_between(*target_log_, from, end_))) TRY(note(copy_log(gap.from, gap.to)));
 
+    const bool lacked_none = lacking.empty();  // Else another round is to find the copies there.
     Lsn needed = Lsn::max();
     for (const BackupInfo* backup : std::vector(lacking)) {
       // Log of an abandoned history must not pass for the target's newest.
@@ -78,7 +79,7 @@ class Round {
       TRY(move_pin_for_other(source_, place, target_->url(), stop_));
     // One that is just starting has no position yet.
     const auto has_ended = [](const BackupInfo& backup) { return backup.ended_at.has_value(); };
-    return needed == Lsn::max() && std::ranges::all_of(backups_, has_ended);
+    return lacked_none && needed == Lsn::max() && std::ranges::all_of(backups_, has_ended);
   }
 
   [[nodiscard]] const Result<>& trouble() const { return trouble_; }
