@@ -6,20 +6,12 @@
 #include "base/memory.h"
 #include "pages/vacant.h"
 #include "runtime/fault.h"
+#include "tree/space_map.h"
 
 namespace tideline {
 namespace {
 
-struct MapHeader {
-  PageKind kind = PageKind::kSpaceMap;
-  std::array<std::uint8_t, 3> unused{};
-  std::uint32_t extents = 0;  // In all groups. Kept by the first map alone.
-};
-
-struct MapEntry {
-  Owner owner = 0;
-  std::uint32_t used = 0;
-};
+using namespace space_map;
 
 static_assert(sizeof(MapHeader) + Space::kGroupExtents * sizeof(MapEntry) <= kPageBodyBytes);
 static_assert(Space::kExtentPages == std::numeric_limits<std::uint32_t>::digits);
@@ -30,12 +22,6 @@ constexpr std::uint32_t kMaxExtents = std::numeric_limits<PageNumber>::max() / S
 constexpr std::uint32_t extent_of(PageNumber page) { return page / Space::kExtentPages; }
 constexpr std::uint32_t bit_of(PageNumber page) { return 1U << (page % Space::kExtentPages); }
 constexpr PageNumber first_page(std::uint32_t extent) { return extent * Space::kExtentPages; }
-constexpr std::size_t entry_offset(std::uint32_t extent) {
-  return sizeof(MapHeader) + extent % Space::kGroupExtents * sizeof(MapEntry);
-}
-MapEntry entry_of(const char* map, std::uint32_t extent) {
-  return load<MapEntry>(map + entry_offset(extent));
-}
 
 Result<> start_map(PageCache& cache, std::uint32_t extent, const MapHeader& header) {
   return start_page(cache, page_id(first_page(extent)), bytes_of(header));
