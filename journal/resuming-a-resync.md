@@ -14,8 +14,10 @@ A clone also received every vacant page whole, only to punch a hole for it.
 | Answer from the source's page versions, without reading | No. It takes both the zeros and the version to make a vacant page, so a stale version could pass for one. Reading a hole costs no disk |
 | **Read as before, and send the position alone** | Chosen: 16 bytes in place of 8,192. The receiver builds the same page. A handshake feature selects it, so 0.4.0 is asked in the old way |
 
-After a `DROP` of 1.5 GB, a clone copies 17 MB. Both ends still spend processor time on each empty page, and the clone still
-takes disk space for all pages before it punches its holes.
+After a `DROP` of 1.5 GB, a clone copies 17 MB. Both ends still spend processor time on each empty page.
+
+A clone used to take disk space for all pages first. Now its files grow at most 64 MiB ahead of the copy. Growing them sparsely would have left pages that were never written without
+the space that a checkpoint counts on. The price is that a disk which is too small shows only when the copy fills it.
 
 ## Resuming
 
@@ -37,7 +39,7 @@ Three things were not obvious:
 - A crashed clone would have dropped its log, because the other members had moved past its end, and with it the mark. The plan now keeps
   the log while the primary can continue it.
 - A sound node may serve between two attempts. Replay can then take a page back to before the mark's replay start. So the mark goes
-  whenever anything else opens the page files.
+  whenever anything else opens the page files. A sound node that starts with a mark takes it for the request, and resumes before it serves. That needs no new field.
 - The rest of an interrupted clone's files are zeros, but count as its own. Comparing them would make the source read each page
   twice, so a batch of nothing but zeros is copied unseen.
 

@@ -194,9 +194,10 @@ Result<> Repair::resync(Sources sources, const std::stop_token& stop) {
   TRY(files->shrink(start.page_count));
   PageCopier copier(*files, sources, progress_, stop,
                     sound ? raising_consistency_point(control, sources.witness) : PageCopier::BeforeWrite());
-  TRY(files->grow(start.page_count));
   while (true) {
     mark.pages = TRY(copier.copy_differing(mark.pages, start.page_count, now() + mark_interval_));
+    // The files grow just ahead of the copy, so a vacant page has disk space only for a moment.
+    TRY(files->grow(mark.pages));
     TRY(sync_copy(copier, mark.replay_start, start.replay_start));
     if (mark.pages == start.page_count) return {};
     mark.newest = copied_.consistency_point;

@@ -95,6 +95,7 @@ Result<> PageCopier::copy_batch(std::span<const PageId> pages, std::uint64_t bla
 }
 
 Result<> PageCopier::copy_differing_batch(PageRange range, ByteSpan buffer) {
+  TRY(fault_point("resync.before_batch"));
   std::vector<PageId> pages;
   std::vector<PageBuffer> own;
   for (std::uint64_t i = 0; i < range.count; ++i) {

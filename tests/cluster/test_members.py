@@ -250,3 +250,22 @@ def test_an_empty_node_is_partner_enough_for_an_election(new_shard):
     shard.sql("DELETE FROM pad WHERE id > 10")
     shard.await_state("n1", "standby")
     eventually("n1 has it", lambda: shard.sql("SELECT count(*) FROM pad", node="n1") == [(10,)])
+
+
+def test_a_resync_that_was_asked_for_resumes_after_a_crash(new_shard):
+    shard = new_shard().up(standbys=1)
+    shard.sql("CREATE TABLE files (id int PRIMARY KEY, body text)")
+    # More than its copiers take at once. They outlast the time between two marks.
+    shard.sql("INSERT INTO files SELECT n, repeat('x', 1000000) FROM generate_series(1, 75) n")
+    faults = "resync.before_batch=sleep:2100,resync.progress_marked=crash"
+    shard.run("cluster", "stop", "n2")
+    shard.run("cluster", "start", "n2", env={"TIDELINE_FAULTS": faults})
+    shard.await_state("n2", "standby")
+    shard.run("resync", "n2", check=False)
+    shard.await_state("n2", "down")
+    shard.run("cluster", "stop", "n2")
+    shard.run("cluster", "start", "n2")
+    shard.await_state("n2", "standby")
+    assert shard.node("n2")["last_rejoin"]["method"] == "resync"
+    eventually("it says so", lambda: "resync.resumed" in (shard.dir / "n2.log").read_text())
+    shard.run("compare")

@@ -1,10 +1,12 @@
 #include "repair/rewind.h"
 #include "base/checksum.h"
 #include "pages/patches.h"
+#include "pages/vacant.h"
 #include "repair/damaged_pages.h"
 #include "repair/diverged_log.h"
 #include "repair/executor.h"
 #include "repair/spread_pages.h"
+#include "runtime/holes.h"
 #include "support/fuzz.h"
 
 #include "runtime/fault.h"
@@ -635,6 +637,26 @@ TEST_F(Rewind, AnInterruptedResyncIsNeverTakenForARewind) {
   old_.log.reset();
   must(resync(progress_));
   expect_it_rejoins(next_);
+}
+
+TEST(Clone, TakesDiskSpaceForVacantPagesOnlyJustAheadOfTheCopy) {
+  constexpr std::uint64_t kPages = 8 * PageCopier::kBatchPages;
+  TestStorage primary;
+  primary.lead();
+  for (std::uint64_t page = 0; page < kPages; ++page) must(vacate_page(*primary.cache, PageId{page}));
+  ASSERT_TRUE(primary.log->saved().wait(primary.log->end()));
+  TestStorage node;
+  node.close();
+  node.open_log();
+  std::uint64_t most = 0;
+  const ArmedFault watch("resync.progress_marked", [&]() -> Result<> {
+    most = std::max(most, occupied_bytes(TRY(File::open(first_page_file(node)))));
+    return {};
+  });
+  CopyProgress progress;
+  must(repair(node, primary, progress, {.resync = ResyncCause::kAsked, .mark_interval = {}}));
+  EXPECT_GE(node.control->state().page_count, kPages);
+  EXPECT_LT(most, kPages * kPageBytes / 4);
 }
 
 // A node's resync has marked its first batch, and then lost power.

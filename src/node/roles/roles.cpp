@@ -212,6 +212,13 @@ void look_again_at_damage(Storage& storage, const Links& links) {
     report_warning("pages.mending", "the page that was damaged is whole again, so this node goes on");
 }
 
+// Only a request makes a sound node resync, and its mark is what outlives a crash of that request.
+void resume_asked_resync(Storage& storage, Repairs& repairs) {
+  const ControlState state = storage.control().state();
+  if (state.resync_mark && state.condition == Condition::kSound && storage.open_log())
+    repairs.resync_wanted = ResyncCause::kAsked;
+}
+
 // Nothing is stored, so the node goes on by itself once they are there.
 Result<> check_volumes(Storage& storage, Standing& standing, const Links& links, const Repairs& repairs) {
   if (repairs.resync_wanted != ResyncCause::kNone) return {};
@@ -292,7 +299,10 @@ void run_roles(Storage& storage, Standing& standing, Links& links, Service& serv
       continue;
     }
     Result<> ready = has_volumes ? Result<>() : check_volumes(storage, standing, links, repairs);
-    if (ready && !has_volumes) look_again_at_damage(storage, links);
+    if (ready && !has_volumes) {
+      resume_asked_resync(storage, repairs);
+      look_again_at_damage(storage, links);
+    }
     has_volumes = ready.has_value();
     if (ready && may_have_staged) ready = settle_rollback(storage, standing, links, repairs);
     may_have_staged = may_have_staged && !ready;
