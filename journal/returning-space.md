@@ -40,4 +40,8 @@ Beside 2,000 payments a second, one run each gave 207 MiB/s before and 247 after
 fills with vacant pages. The p99 was 11 and 7 ms, but 16 and 5 without any `DROP`, so it shows only the crowded machine.
 
 To go faster beside payments, the pace must heed what it costs them. The time that a slice takes to be saved is a commit's latency, and could steer it. But discards
-come later than their punch, and only a quiet machine with a real disk could show that it works. It is not built.
+come later than their punch, and only a quiet machine with a real disk could show that it works.
+
+[A prototype](prototypes/return-pace.patch) adds a pace that rises by a tenth every 250 ms, and halves when clients wait a quarter longer than usual for each byte that they log.
+Its one run dropped a sparse 64 GiB in memory beside 2,000 payments a second, on four cores that other work kept full. It gave 102 to 125 MiB/s, where the trickle
+alone comes to 109. Noise probably held it back. With no gain shown, it is not in the product.
