@@ -39,5 +39,7 @@ And a session that moves to a worker without its prepared statements leaves copi
 - **That scanning the receipt matters.** The comparison had 2.2% of the samples, yet a faster one gained nothing. It probably waits for the cold frame.
 - **That the heap needs huge pages.** Collapsing all five nodes' heaps gave 131 µs twice, against 128.
 - **That fewer flushes save much at 40,000 a second.** With at least 500 µs between them the machine spent 397 µs, against 401.
+- **That a copy of a statement may keep the pointer of the one before.** Each move then added a link to a chain, which lasted as long as the session and was freed by recursion.
+  With 1,000 statements a node grew by 3.2 MB a minute, against 0.7 once each copy kept only the original. At 32 bytes of stack a link, half a million moves would have ended in a crash.
 
 Not tried: values that take no frame, descents without pins, and sending straight from the ring, which is 2 µs.
