@@ -40,5 +40,28 @@ TEST_F(MaterializedViewTest, ARefreshHasOnlyTheRightsOfTheOwner) {
   EXPECT_EQ(clerk("REFRESH MATERIALIZED VIEW m"), "42501");
 }
 
+TEST_F(MaterializedViewTest, TheFunctionsOfARefreshReadTheOldRows) {
+  given(
+      "CREATE FUNCTION carried(int) RETURNS bigint LANGUAGE plpgsql AS "
+      "$$ BEGIN RETURN (SELECT coalesce(sum(n), 0) + $1 FROM public.m); END $$;"
+      "CREATE VIEW v AS SELECT (SELECT carried(i)) AS n FROM generate_series(1, 2) i;"
+      "CREATE MATERIALIZED VIEW m AS SELECT * FROM v; CREATE UNIQUE INDEX ON m (n)");
+  expect({{"SELECT sum(n) FROM m", "3"},
+          {"REFRESH MATERIALIZED VIEW m; SELECT sum(n) FROM m", "9"},
+          {"REFRESH MATERIALIZED VIEW CONCURRENTLY m; SELECT sum(n) FROM m", "21"}});
+}
+
+TEST_F(MaterializedViewTest, OneWithoutDataMayBeNamedButNotRead) {
+  given("CREATE MATERIALIZED VIEW m AS SELECT 7 AS n WITH NO DATA");
+  expect({{"CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT n FROM m'", "CREATE FUNCTION"},
+          {"PREPARE p AS SELECT n FROM m", "PREPARE"},
+          {"CREATE TABLE t AS SELECT * FROM m WITH NO DATA", "CREATE TABLE AS"},
+          {"SELECT f()", "55000"},
+          {"EXECUTE p", "55000"},
+          {"INSERT INTO t VALUES ((SELECT n FROM m))", "55000"},
+          {"REFRESH MATERIALIZED VIEW m; SELECT f()", "7"},
+          {"EXECUTE p", "7"}});
+}
+
 }  // namespace
 }  // namespace tideline::sql_test

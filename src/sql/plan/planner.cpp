@@ -17,11 +17,6 @@ void Planning::use(const Object& table, txn::LockMode mode, Privileges needed) c
   // A rewrite changes the catalog, so every later statement of its transaction is planned anew.
   const Table* stored = defines_view ? nullptr : execution.catalog->find_table(table.oid);
   if (stored != nullptr) execution.runtime().require_rows_of_snapshot(*stored);
-  if (stored != nullptr && stored->unpopulated) {
-    throw SqlError(sqlstate::kNotInPrerequisiteState, "materialized view \"{}\" has not been populated",
-                   table.name)
-        .with_hint("Use the REFRESH MATERIALIZED VIEW command.");
-  }
   execution.tables.push_back({&table, mode});
 }
 

@@ -8,8 +8,17 @@
 namespace tideline::sql {
 namespace {
 
+void drop_rows(Runtime& runtime, Oid oid, bool stays_empty) {
+  SchemaChange::run(runtime, [&](SchemaChange& change) {
+    Table table = *change.catalog().tables.at(oid);
+    give_empty_trees(change, table);
+    table.unpopulated = stays_empty;
+    change.save(table);
+  });
+}
+
 // The query runs as its owner, whose functions must leave nothing behind in the caller's session.
-std::uint64_t fill_from_query(Runtime& runtime, Oid oid) try {
+std::uint64_t fill_from_query(Runtime& runtime, Oid oid, bool replaces) try {
   (void)runtime.take_snapshot();
   const CatalogPtr catalog = runtime.shared_catalog();
   const View& view = *catalog->views.at(oid);
@@ -28,6 +37,9 @@ std::uint64_t fill_from_query(Runtime& runtime, Oid oid) try {
   };
   if (!std::ranges::equal(rows.plan().statement.query->columns, catalog->tables.at(oid)->columns, fits))
     throw ResultChanged();
+  // A function may read the view itself, and must find it as it was.
+  if (rows.plan().execution.runs_statements) rows.hold();
+  if (replaces) drop_rows(runtime, oid, false);
   const std::uint64_t count = fill_table(runtime, oid, rows);
   runtime.settings.roll_back_to(settings);
   return count;
@@ -60,8 +72,9 @@ std::string create_materialized_view(Runtime& runtime, const PgQuery__CreateTabl
     const Override busy(runtime.frame().bars_writes, true);
     oid = define_materialized_view(change, statement);
   });
-  return oid == 0 || statement.into->skip_data != 0 ? tag
-                                                    : fmt::format("SELECT {}", fill_from_query(runtime, oid));
+  return oid == 0 || statement.into->skip_data != 0
+             ? tag
+             : fmt::format("SELECT {}", fill_from_query(runtime, oid, false));
 }
 
 std::string refresh_materialized_view(Runtime& runtime, const PgQuery__RefreshMatViewStmt& statement) {
@@ -76,12 +89,13 @@ std::string refresh_materialized_view(Runtime& runtime, const PgQuery__RefreshMa
     change.require_owner(table, "materialized view");
     if (statement.concurrent != 0) check_concurrent_refresh(table, statement);
     runtime.require_unused(table, tag);
-    give_empty_trees(change, table);
-    table.unpopulated = statement.skip_data != 0;
-    change.save(table);
     oid = table.oid;
   });
-  if (statement.skip_data == 0) fill_from_query(runtime, oid);
+  if (statement.skip_data != 0) {
+    drop_rows(runtime, oid, true);
+  } else {
+    fill_from_query(runtime, oid, true);
+  }
   return tag;
 }
 

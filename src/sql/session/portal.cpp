@@ -74,6 +74,11 @@ void Portal::start(std::unique_ptr<Plan> plan) {
 }
 
 void Portal::open() {
+  if (plan_->unpopulated != nullptr) [[unlikely]] {
+    throw SqlError(sqlstate::kNotInPrerequisiteState, "materialized view \"{}\" has not been populated",
+                   plan_->unpopulated->name)
+        .with_hint("Use the REFRESH MATERIALIZED VIEW command.");
+  }
   Execution& execution = plan_->execution;
   execution.parameters = parameters.data();
   execution.rows_written = 0;

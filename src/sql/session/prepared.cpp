@@ -107,7 +107,11 @@ std::unique_ptr<Plan> Prepared::plan(Runtime& runtime, const Value* values) {
       plan_statement({made->execution, shared_ != nullptr ? copy.emplace(parameters) : parameters}, *node);
   made->execution.keep_plan(runtime.take_plan_memory());
   require_same_result(*made);
-  for (const auto& [relation, mode] : made->execution.tables) made->locks.push_back({relation->oid, mode});
+  for (const auto& [relation, mode] : made->execution.tables) {
+    made->locks.push_back({relation->oid, mode});
+    const Table* table = made->execution.catalog->find_table(relation->oid);
+    if (table != nullptr && table->unpopulated) made->unpopulated = table;
+  }
   std::shared_ptr<const KnownKeys> keys = keys_of(made->execution.known_rows);
   const std::scoped_lock lock(mutex_);
   known_keys_.swap(keys);

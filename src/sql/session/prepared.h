@@ -45,6 +45,7 @@ struct Plan {
   std::uint64_t catalog_version = 0;
   PlannedStatement statement;
   std::vector<RelationLock> locks;
+  const Table* unpopulated = nullptr;  // A materialized view without rows, which keeps it from running.
   CatalogPtr newer_rights;
   std::string binding;
   Oid role = 0;
