@@ -15,6 +15,7 @@ constexpr std::uint8_t kMostHeat = 15;
 constexpr std::size_t kMostNewcomers = 8192;
 // A client that waits for a frame looks this often for a reason to give up.
 constexpr Duration kWaitSlice = 100ms;
+constexpr std::size_t kRetiredTogether = 1024;
 
 // Gives the heat that the frame had, with that of a use since the last pass.
 unsigned cool_down(Frame& frame) {
@@ -26,6 +27,14 @@ unsigned cool_down(Frame& frame) {
   frame.referenced.store(false, std::memory_order_relaxed);
   frame.heat.store(std::min<unsigned>(heat + kHeatOfAUse, kMostHeat), std::memory_order_relaxed);
   return heat + kHeatOfAUse;
+}
+
+void release_memory(std::span<Frame*> frames) {
+  std::ranges::sort(frames);
+  for (std::size_t first = 0, end = 1; first < frames.size(); first = end++) {
+    while (end < frames.size() && frames[end] == frames[end - 1] + 1) ++end;
+    madvise(frames[first]->page, (end - first) * kPageBytes, MADV_DONTNEED);
+  }
 }
 
 }  // namespace
@@ -180,22 +189,33 @@ std::vector<PageId> FrameTable::retire_surplus() {
   std::vector<PageId> dirty;
   const std::size_t limit = usable();
   if (used_ <= limit + retired_count_) return dirty;
+  std::vector<Frame*> taken;
+  // Giving memory back interrupts every processor. So neighbours go together, and not under the lock that
+  // all misses need. See journal/collecting-after-rejoin.md.
+  const auto retire_taken = [&] {
+    release_memory(taken);
+    const std::lock_guard lock(free_mutex_);
+    for (Frame* frame : taken) retired_.push(frame);
+    retired_count_ += taken.size();
+    taken.clear();
+    wake_whoever_can_go_on();
+  };
   {
     const std::lock_guard lock(free_mutex_);
     take_back_handfuls();
     const auto surplus = std::ranges::partition(free_, [&](Frame* frame) { return frame < frames_ + limit; });
-    for (Frame* frame : surplus) retire(*frame);
+    taken.assign(surplus.begin(), surplus.end());
     free_.erase(surplus.begin(), surplus.end());
-    wake_whoever_can_go_on();
   }
+  retire_taken();
   for (Frame& frame : frames().subspan(limit)) {
     if ((frame.pins.load(std::memory_order_relaxed) & Frame::kUnowned) != 0) continue;
     if (const PagePin pinned = frame.dirty() ? pin(frame) : PagePin(); pinned && !shelve_(pinned))
       dirty.push_back(pinned.id());
-    if (!detach(frame)) continue;
-    const std::lock_guard lock(free_mutex_);
-    retire(frame);
+    if (detach(frame)) taken.push_back(&frame);
+    if (taken.size() == kRetiredTogether) retire_taken();
   }
+  retire_taken();
   return dirty;
 }
 
