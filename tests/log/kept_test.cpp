@@ -206,5 +206,25 @@ TEST(Choice, TheBudgetGivesWayToAFullDisk) {
   EXPECT_LT(kept_budget(all, {kGiB, 512 * kMiB}, true), all.bytes);
 }
 
+TEST(Choice, ACatchUpPutsCollectionOffWithinBounds) {
+  const ReservedDisk roomy{100 * kGiB, 512 * kMiB};
+  KeptPace pace(0);
+  EXPECT_GT(pace.judge({30 * kGiB, 1'000'000}, roomy, true).bytes, 30 * kGiB);
+  EXPECT_LT(pace.judge({30 * kGiB, 1'000'000}, {kGiB, 512 * kMiB}, true).bytes, 30 * kGiB);
+  EXPECT_TRUE(pace.judge({70 * kGiB, 1'000'000}, roomy, true).hurried);
+}
+
+TEST(Choice, WhatACatchUpLeftIsHurriedOnlyIfItGrowsOrFillsTheDisk) {
+  const ReservedDisk roomy{100 * kGiB, 512 * kMiB};
+  KeptPace pace(0);
+  EXPECT_FALSE(pace.judge({30 * kGiB, 1'000'000}, roomy, true).hurried);
+  const KeptGoal after = pace.judge({31 * kGiB, 1'000'000}, roomy, false);
+  EXPECT_LT(after.bytes, 13 * kGiB);
+  EXPECT_FALSE(after.hurried);
+  EXPECT_FALSE(pace.judge({20 * kGiB, 1'000'000}, roomy, false).hurried);
+  EXPECT_TRUE(pace.judge({20 * kGiB, 1'000'000}, {0, 512 * kMiB}, false).hurried);
+  EXPECT_TRUE(pace.judge({22 * kGiB, 1'000'000}, roomy, false).hurried);
+}
+
 }  // namespace
 }  // namespace tideline

@@ -10,7 +10,8 @@ namespace {
 
 // More space means fewer moves; journal/collecting-kept-log.md has the curve.
 constexpr std::uint64_t kBytesForRecord = 13 * kKiB;
-constexpr std::uint64_t kBytesForRecordWhileCatchingUp = 20 * kKiB;
+// Past this, freeing a file copies at most a seventh of it, which a node that catches up can afford.
+constexpr std::uint64_t kBytesForRecordWhileCatchingUp = 64 * kKiB;
 constexpr std::uint64_t kMostChosenRecords = 1 << 22;  // Their ends take 32 MiB.
 
 double density(FileUse use) { return static_cast<double>(use.records) / static_cast<double>(use.bytes + 1); }
@@ -26,6 +27,13 @@ std::uint64_t kept_budget(FileUse all, ReservedDisk disk, bool catching_up) {
   const std::uint64_t room = all.bytes + disk.free_bytes;
   return std::min(all.records * (catching_up ? kBytesForRecordWhileCatchingUp : kBytesForRecord),
                   room - std::min(room, 2 * disk.reserve_bytes + all.bytes / 32));
+}
+
+KeptGoal KeptPace::judge(FileUse all, ReservedDisk disk, bool catching_up) {
+  put_off_bytes_ = catching_up ? all.bytes : std::min(put_off_bytes_, all.bytes);
+  const std::uint64_t budget = kept_budget(all, disk, catching_up);
+  const std::uint64_t tolerated = std::clamp(put_off_bytes_, budget, kept_budget(all, disk, true));
+  return {.bytes = budget, .hurried = all.bytes > tolerated + tolerated / 16 + slack_bytes_};
 }
 
 std::vector<FileRun> choose_runs(std::span<const FileUse> files, std::uint64_t wanted_bytes,

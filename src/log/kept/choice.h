@@ -29,6 +29,23 @@ struct PackRecords {
 // What the files may take. It falls to their least as the disk fills.
 [[nodiscard]] std::uint64_t kept_budget(FileUse all, ReservedDisk disk, bool catching_up);
 
+struct KeptGoal {
+  std::uint64_t bytes;
+  bool hurried;
+};
+
+// Giving way to other work must not let the files grow without bound. But what a catch-up left is no reason
+// to hurry, so long as it shrinks. See journal/collecting-after-rejoin.md.
+class KeptPace {
+ public:
+  explicit KeptPace(std::uint64_t slack_bytes) : slack_bytes_(slack_bytes) {}
+  [[nodiscard]] KeptGoal judge(FileUse all, ReservedDisk disk, bool catching_up);
+
+ private:
+  const std::uint64_t slack_bytes_;
+  std::uint64_t put_off_bytes_ = 0;  // The least that the files have taken since the node caught up.
+};
+
 // The emptiest runs, in that order, that together free `wanted_bytes`, as far as that is worth the copying.
 [[nodiscard]] std::vector<FileRun> choose_runs(std::span<const FileUse> files, std::uint64_t wanted_bytes,
                                                PackRecords pack);

@@ -152,7 +152,7 @@ Result<> Collector::collect(const std::stop_token& stop) {
 
   ReservedDisk room = TRY(disk());
   room.free_bytes += bin_.bytes();
-  const std::uint64_t budget = kept_budget(all, room, kept_.owner().is_catching_up());
+  const auto [budget, hurried] = pace_.judge(all, room, kept_.owner().is_catching_up());
   if (all.bytes <= budget) return {};
   // The packs that are under way must leave some of the disk to the log.
   const std::uint64_t most_bytes = room.free_bytes / (KeptFiles::kUnfinishedPacks.size() + 1);
@@ -166,8 +166,7 @@ Result<> Collector::collect(const std::stop_token& stop) {
   std::vector<Extent> chosen;
   chosen.reserve(runs.size());
   for (const FileRun& run : runs) chosen.push_back({stretches[run.first].start, stretches[run.end - 1].end});
-  // Giving way to clients must not let the files grow without bound.
-  TRY(pack_each(chosen, all.bytes > budget + budget / 16 + 2 * options_.largest_segment_bytes, stop));
+  TRY(pack_each(chosen, hurried, stop));
   files_.uncounted_bytes() += files_.bytes() - std::min(files_.bytes(), budget);  // A round is bounded.
   return {};
 }

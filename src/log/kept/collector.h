@@ -43,6 +43,7 @@ class Collector {
   Bin& bin_;
   const LogOptions options_;
   Duration census_time_;
+  KeptPace pace_{2 * options_.largest_segment_bytes};
   Mutex mutex_;
   std::vector<Spared> spared_ GUARDED_BY(mutex_);
   Task thread_;

@@ -8,6 +8,7 @@
 #include "node/roles/copies.h"
 #include "node/roles/page_sources.h"
 #include "node/roles/shared_origin.h"
+#include "pages/replay_target.h"
 #include "repair/executor.h"
 #include "runtime/backoff.h"
 #include "runtime/fault.h"
@@ -463,6 +464,8 @@ class Follower {
       const Lsn reached = replayed.get();
       if (instance.replayer().consistent() && TRY(instance.ready_for_clients())) {
         serving_ = true;
+        // Under a heavy load, replay may never be idle enough to see this itself.
+        ReplayTarget(instance.cache()).note_caught_up();
         serve_copies(standing_, links_, service_);
         standing_.rejoined(repairs_.finish_rejoin());
         service_.let_clients_in(NodeState::kStandby, following());
