@@ -61,7 +61,7 @@ A second run let the collector hurry only at one and a half times its budget. It
 
 At that least, the archive and its runs held 36.6 GiB, kept files 28.0, the bins 14.4, pages 9.4, the backup 4.2 and the log 2.8.
 
-Three things are left.
+Three things were left. [A later entry](collecting-after-rejoin.md) has the causes of the first two.
 
 - **The rejoin missed its 7 s.** The node had 12.3 GiB of kept files by then, which is about its budget while it catches up. A hurried collector may have taken the disk, as the second run suggests.
 - **p99 misses 5 and 10 ms.** It is 8 to 13 in most seconds, with or without a backup. In a few it is 26 to 166, though no write or sync of the primary's log took over 10. That cause was not found.
