@@ -243,6 +243,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A scan waited for a thread for ever](scan-waited-for-a-thread.md)
 - [Damage that a scheduled verification met did not hold expiry back](scheduled-verification-named-no-object.md)
 - [Changed tests, read by someone who had not changed them](second-reading-of-changed-tests.md)
+- [What the first repository's safeguards did not cover in the second](second-repository-mishaps.md)
 - [Bugs in sessions and calls that 0.2.1 shipped](sessions-and-calls.md)
 - [`ROLLBACK TO` undid more `SET CONSTRAINTS` than PostgreSQL does](set-constraints-in-savepoints.md)
 - [One mistyped size kept every node from starting](setting-too-large-for-any-node.md)
@@ -278,6 +279,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [`node replace` overwrote the old node's own secret with the shard's](successor-lost-its-own-secret.md)
 - [With few descriptors, superusers found no connection](superusers-found-no-connection.md)
 - [A switchover shut clients out for 30 s, took effect later, or left a commit in doubt](switchover-outlived-its-failure.md)
+- [A switchover kept waiting for a silent successor](switchover-waits-for-a-silent-successor.md)
 - [Temporary files took the log's descriptors](temporary-files-took-descriptors.md)
 - [A test's etcd could lose its port](test-etcd-lost-its-port.md)
 - [A test left its set-up to a race](test-left-its-set-up-to-a-race.md)

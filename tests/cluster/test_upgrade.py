@@ -134,7 +134,10 @@ def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, monkeypat
         upgrade("n1")
         upgrade("n3")
         assert not has_frames(shard)
+        keep = ("backup", "keep", shard.json("backup", "list")[-1]["id"])
+        assert "finish-upgrade" in shard.refusal(*keep)
         shard.run("node", "finish-upgrade")
+        shard.run(*keep)
         eventually("a chunk has frames", lambda: has_frames(shard))
 
     payments.check(anywhere)
