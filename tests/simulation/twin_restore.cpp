@@ -76,9 +76,6 @@ void TwinRestore::compare(Shard& shard, const repo::RestoreTarget& target, const
     broken("wrong restore", "{} has other rows on demand", what);
   const auto is_whole = [&] { return twin.status && twin.status->pages.absent_bytes == 0; };
   if (!read_only && !eventually(kRecoveryTime, is_whole)) broken("stuck", "{} does not become whole", what);
-  // A power cut may have torn a later hole, which replay has so far mended only in the cache.
-  if (!read_only)
-    must("a checkpoint", twin.ask<void>(kPatience, [](Node& node) { return node.checkpoint({}, {}); }));
   twin.kill(1000h);
   count(read_only ? "read-only copies compared" : "filled nodes compared");
   if (read_only) return;
