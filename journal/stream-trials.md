@@ -22,6 +22,8 @@ No run showed a gap, a reordering, a partial or discarded transaction, a wrong v
 - A field for real losses would have to be set by every cause of one. The field for harmless ones errs towards a lost slot.
   Positions in an abandoned timeline are used again, so a keepalive names one in a new timeline only after its primary has renewed the lease. No test reaches that guard.
 - Covering later slots on every shard would delay all expiry by a pulse. What remains is an expiry that begins before the creation is answered, within one pulse of the shard's upgrade. Missing log is then an error, not a gap.
+  New shards later began as upgraded, for the sake of [frames](frames-and-runs.md), and that delay then came to all of them: a test of expiry failed 14 times in 16. So the cover now begins with a primary's first slot or published change.
+  Until then a new slot starts at the log's end, and needs no older log.
 
 ## Under faults
 

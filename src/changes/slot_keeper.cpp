@@ -191,9 +191,9 @@ Lsn SlotKeeper::present_need() const {
   return oldest;
 }
 
-Lsn SlotKeeper::need(bool expects_slots) {
+Lsn SlotKeeper::need() {
   const MutexLock lock(mutex_);
-  if (!expects_slots && slots_.empty()) return need_;
+  if (next_restart_ == Lsn() && slots_.empty() && !database_.has_logged_notes()) return need_;
   if (!creating_) next_restart_ = std::max(next_restart_, database_.start_of_open_notes());
   return std::min(need_, next_restart_);
 }

@@ -51,8 +51,8 @@ class SlotKeeper {
   [[nodiscard]] std::vector<Slot> slots() const { return with_idle_progress(stored_slots()); }
   [[nodiscard]] std::vector<Slot> with_idle_progress(std::vector<Slot> slots) const;
   // The oldest log that a slot needs, here or after a failover, or that a later one will. Lsn::max() if there
-  // is none, and none is expected.
-  [[nodiscard]] Lsn need(bool expects_slots);
+  // has been neither a slot nor a published change in this tenure.
+  [[nodiscard]] Lsn need();
   // Expiry has been told of this need(). A creation is answered only once that covers its slot.
   void note_spared(Lsn need) { spared_from_ = need; }
 

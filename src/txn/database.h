@@ -95,6 +95,7 @@ class Database {
 
   // On a primary: the start of a record. A commit that is logged after this returns has no notes before it.
   [[nodiscard]] Lsn start_of_open_notes() const;
+  [[nodiscard]] bool has_logged_notes() const;  // Since it became the primary.
 
   // Does all the clean-up that saved and the snapshots allow now.
   [[nodiscard]] Result<> clean_up();

@@ -30,6 +30,7 @@ struct alignas(64) Lane {
   std::atomic<PageNumber> first_page = 0;  // As of start-up, or of the lane's first use.
   std::atomic<std::uint64_t> finished_bits = 0;
   std::atomic<Lsn> notes_since = Lsn::max();  // Its transaction has logged no note before this.
+  std::atomic<bool> has_had_notes = false;
 
   // The end of the records of finished transactions.
   [[nodiscard]] VersionRef finished() const;

@@ -21,7 +21,10 @@ Result<NotePiece> NotePiece::of(const Record& record) {
 }
 
 ByteView NoteWriter::encode(NotePiece::Kind kind, ByteView bytes, std::size_t page_bytes) {
-  if (!std::exchange(has_logged_, true)) lane_.lane().notes_since.store(log_.end());
+  if (!std::exchange(has_logged_, true)) {
+    lane_.lane().has_had_notes.store(true, std::memory_order_relaxed);
+    lane_.lane().notes_since.store(log_.end());
+  }
   payload_.clear();
   Encoder out(payload_);
   out.put(kind).put_varint(static_cast<std::uint64_t>(lane_.id())).put_varint(logged_);
@@ -122,6 +125,14 @@ Lsn Database::start_of_open_notes() const {
   for (std::size_t lane = 0; lane < lanes.count(); ++lane)
     start = std::min(start, lanes[lane].notes_since.load());
   return start;
+}
+
+bool Database::has_logged_notes() const {
+  Lanes& lanes = *parts_->primary.load()->lanes;
+  for (std::size_t lane = 0; lane < lanes.count(); ++lane) {
+    if (lanes[lane].has_had_notes.load(std::memory_order_relaxed)) return true;
+  }
+  return false;
 }
 
 }  // namespace tideline::txn

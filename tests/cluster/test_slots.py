@@ -249,6 +249,23 @@ def test_expiry_spares_a_slot_from_its_creation_on(new_shard):
     assert "insert payments" in shard.run("log").stdout
 
 
+def test_expiry_spares_an_open_transaction_for_a_later_slot(new_shard):
+    shard = new_shard().up(standbys=0)
+    shard.sql(PUBLISHED)
+    expire = ("backup", "expire", "--keep", 1, "--grace", "0s")
+    with connect(shard.conninfo()) as older:
+        older.execute("INSERT INTO payments SELECT n, 1 FROM generate_series(1, 5000) n")
+        for _ in range(2):
+            shard.sql(FILL)
+            shard.run("backup", "create")
+        eventually("a pulse covers it", lambda: "replication slot" in shard.run(*expire, "--dry-run").stdout)
+        shard.run(*expire)
+        create_slot(shard)
+    with replication(shard.conninfo()) as cursor:
+        cursor.start_replication("s", options=OPTIONS)
+        assert read_transaction(cursor)[0] == list(range(1, 5001))
+
+
 def kill_ahead_of_the_standbys(shard):
     """Leaves n1 in need of a rewind."""
 

@@ -34,10 +34,10 @@ std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, R
   primary.seen_before = storage.released() != Lsn()
                             ? storage.released()
                             : link.tally_keeper().seen_at_least(storage.log().start());
-  primary.slots_need = [&service, &links] {
+  primary.slots_need = [&service] {
     const auto instance = service.replaying.borrow();
     changes::SlotKeeper* keeper = instance ? instance->slots().keeper() : nullptr;
-    return keeper != nullptr ? std::optional(keeper->need(links.records.known()->upgraded)) : std::nullopt;
+    return keeper != nullptr ? std::optional(keeper->need()) : std::nullopt;
   };
   primary.slots_are_spared = [&service](Lsn need) {
     const auto instance = service.replaying.borrow();
