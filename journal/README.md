@@ -61,6 +61,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Packed pages](packed-pages.md) | Compressed copies beneath the frames, with a share that follows the load |
 | [One disk at peak](disk-at-peak.md) | Where its time goes, and why a backup of replaced values is slow |
 | [Large values in order](values-in-order.md) | Page numbers that follow the log; who holds the disk rig's memory |
+| [Collecting after a rejoin](collecting-after-rejoin.md) | To leave the disk to the missed log; what made the spikes of p99 |
 | [Stalls](stalls.md) | To free old log slowly |
 | [Disk space](disk-space.md) | What a full disk refuses, and holes for free pages |
 

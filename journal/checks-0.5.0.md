@@ -79,3 +79,20 @@ Each was tried on the real programs by someone who wrote none of it, between `c3
 
 Seven other runs failed because of the testers' own scripts, and one because of a first attempt at a fix. Three failures have no known cause: one random program that differed from PostgreSQL, MinIO refusing connections after a freeze,
 and a fill of the memory rig whose error was lost. Simulated rollback seed 19 failed because a primary gave way for its own load, and that run now allows just this cause.
+
+## Recovery, the second repository, partitions and subscriptions
+
+Each was tried on the real programs by someone who wrote none of it, between `9ec49d7` and `5e0cbd3`, on a crowded machine.
+
+| Tried | Runs | Found, and fixed |
+|---|---|---|
+| Restores on demand | 202 random targets beside a plain restore, on encrypted MinIO; kills, 40 power cuts, a full disk, lost runs and expiry while a node filled | [A node forgot its origin](bugs/origin-was-out-of-reach.md). [A restored node that crashed early never led](bugs/empty-archive-was-claimed.md) |
+| The past, and `salvage` | 2,187 reads across schema changes and kills; the runbook, both ways, under load | [Truncated rows were missed](bugs/salvage-missed-truncated-rows.md) |
+| The second repository | A rebuild from it alone; three runs with outages, kills and expiry. Folders only | [Eight, of which six lost or could lose payments or backups](bugs/second-repository-mishaps.md) |
+| Types, GIN, partitions and subscriptions | 31,000 queries beside PostgreSQL; 38,000 partitioned writes with five kills; a subscription through 32 faults | [Six](bugs/where-new-types-met-older-code.md), among them a subscription that deleted the wrong row, and a view that crashed 0.4.0 |
+| Materialized views and listeners | Twelve sessions that refreshed, read and wrote | A refresh hid the old rows from its own query. An unfilled view could not be named |
+| Gathered workers, the intake of log, and summaries of versions | Two checker runs of 300 s and two torture runs of 240 s, on 16 cores | A moving session leaked memory |
+
+Three failures have no known cause, and did not repeat: a node that went on logging after its test had sent `SIGSTOP`, a script with an old copy of the second repository, and a trial with
+experimental segment settings whose nodes did not catch up. Simulated seed 139 showed [a real wait](bugs/switchover-waits-for-a-silent-successor.md).
+Seeds 81 and 167 showed a wrong comparison: a power cut between a hole and its version leaves a blank page, which replay mends. Only such a page is now excused.
