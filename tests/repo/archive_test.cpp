@@ -107,6 +107,24 @@ TEST(Archive, ADeposedPrimarysLogPastTheForkIsNeverRead) {
   EXPECT_TRUE(shard.restores({}, end));
 }
 
+TEST(Archive, AClaimedTimelineCanBeNamedBeforeItHasLog) {
+  Shard shard;
+  shard.second.follow(shard.first);
+  shard.commit_many(20);
+  shard.archive_all();
+  shard.archiver.reset();
+  shard.second.catch_up_with(shard.first);
+  shard.second.stop_following();
+  shard.second.lead();
+  const History history = shard.second.log->history();
+  const auto open = [&] {
+    return ArchiveIndex::open_timeline(*shard.repository, history.newest().number, {});
+  };
+  EXPECT_TRUE(fails_with(open(), ErrorCode::kNotFound));
+  must(claim(*shard.repository, history, {}));
+  EXPECT_EQ(must(open()).history(), history);
+}
+
 TEST(Archive, AnUploadWhoseAnswerWasLostIsRetried) {
   Shard shard;
   std::atomic<int> calls = 0;

@@ -101,11 +101,12 @@ Result<ArchiveIndex> ArchiveIndex::open_timeline(Repository& repository, std::ui
                                                  std::optional<std::uint32_t> id_prefix) {
   const LogFolder folder = TRY(list_log(repository, stop));
   std::vector<StreamName> candidates = folder.streams;
+  const auto is_named = [&](Timeline timeline) {
+    return timeline.number == number && (!id_prefix || id_prefix_of(timeline) == *id_prefix);
+  };
   Claim claim;
   if (number != 0) {
-    std::erase_if(candidates, [&](const StreamName& stream) {
-      return stream.timeline.number != number || (id_prefix && id_prefix_of(stream.timeline) != *id_prefix);
-    });
+    std::erase_if(candidates, [&](const StreamName& stream) { return !is_named(stream.timeline); });
     TRY(require_one_timeline(candidates));
   } else if (folder.claims != 0) {
     claim = TRY(load_claim(repository, folder.claims, stop));
@@ -123,6 +124,11 @@ Result<ArchiveIndex> ArchiveIndex::open_timeline(Repository& repository, std::ui
     chosen = TRY(std::move(history));
     if (claim.allows(*chosen)) break;
     chosen.reset();
+  }
+  // A rollback claims its timeline before any of that is archived.
+  if (!chosen && number != 0 && folder.claims != 0) {
+    const History claimed = TRY(load_claim(repository, folder.claims, stop)).history;
+    if (is_named(claimed.newest())) chosen = claimed;
   }
   if (!chosen && number != 0) return fail(ErrorCode::kNotFound, "the archive has no timeline {}", number);
   ArchiveIndex index = TRY(over(folder.streams, repository, chosen.value_or(claim.history), stop));
