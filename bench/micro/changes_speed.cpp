@@ -87,7 +87,9 @@ class Ledger {
   // Leaves out reading the log, and sending.
   double decode(Lsn start, bool binary) {
     Runtime& runtime = dynamic_cast<Connection&>(*sql_.session).runtime();
-    changes::ChangeDecoder decoder(runtime.services, runtime, {{"p"}, binary, start, start});
+    changes::ChangeDecoder decoder(
+        runtime.services, runtime,
+        {.publications = {"p"}, .binary = binary, .restart = start, .confirmed = start});
     const Lsn end = log().end();
     CHECK(log().flushed().wait(end));
     double seconds = 0;

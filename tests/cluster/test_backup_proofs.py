@@ -38,7 +38,7 @@ def test_a_standbys_backup_hurries_the_archive(new_shard):
 
 def test_a_command_that_cannot_read_the_repository_prints_the_whole_entry(lone_node, folder):
     made = lone_node.json("backup", "create", "--set", f"repo={folder / 'elsewhere'}")
-    assert lone_node.json("backup", "list") == [made | {"abandoned": False}]
+    assert lone_node.json("backup", "list") == [made | {"abandoned": False, "cold": False}]
 
 
 def test_the_first_restorable_time_restores_as_it_is_printed(lone_node):
