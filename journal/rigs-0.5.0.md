@@ -1,14 +1,64 @@
 # The rigs: 0.5.0 beside 0.4.0
 
-**Question.** Does 0.5.0 meet its targets for peak and for rejoin? It meets those for the disk's traffic and for a rejoin on a disk, in single runs.
-It misses those for the top rate, the processor, most latencies, and a rejoin in memory.
+**Question.** Does 0.5.0 meet its targets for peak and for rejoin? In memory, ad36de7e6 held peak and passed every check in three runs of three. Its top rate is 1.5 times 0.4.0's, and it rejoins
+in 3.1 s against 11.5. Both miss their targets, as do the processor and all three latencies. **Its backup at peak got worse: 68 to 128 s with a p99 of 0.6 to 1.5 s, against 7 to 31 s and 8 to 12 ms for 0.4.0.**
+On a disk, earlier commits met the targets for the rate, the traffic for a payment and the time of a rejoin, in single runs.
 
 ## Method
 
 Each rig had its own quiet 32-core EPYC with 128 GiB. Both programs are from `make build`, and the newer `bench/rig.py` drove both. 0.4.0 is abed9a6.
 Untouched memory is slow there, so 104 GiB were written to `/dev/shm` and removed before the first timed run. The runs are listed in their order.
 
-## The memory rig
+## The memory rig on ad36de7e6
+
+`TIDELINE_BIN=BUILD/bin bench/rig.py memory --rate 40000 --seconds 8 --repo-dir DIR`, with the repository on the disk. This time 90 GiB were touched first.
+All six runs passed every check, and rejoined by rewind.
+
+| | 0.4.0 | 0.5.0 | 0.4.0 | 0.5.0 | 0.4.0 | 0.5.0 |
+|---|--:|--:|--:|--:|--:|--:|
+| Top rate | 50,101 | 76,810 | 52,635 | 65,010 | 51,460 | 77,410 |
+| Rate, quiet | 40,001 | 40,001 | 40,000 | 40,003 | 39,997 | 40,002 |
+| In the backup | 39,991 | 39,993 | 39,971 | 40,001 | 39,993 | 40,006 |
+| In the rejoin | 39,907 | 39,773 | 40,028 | 39,819 | 39,847 | 39,814 |
+| p99, quiet, ms | 9.4 | 7.0 | 6.5 | 6.3 | 6.5 | 7.6 |
+| In the backup | 11.9 | **579** | 8.4 | **1,528** | 10.0 | **1,528** |
+| In the rejoin | 326 | 30 | 242 | 33 | 121 | 35 |
+| Rejoin, s | 11.52 | 3.06 | 11.54 | 2.96 | 12.40 | 3.16 |
+| Backup, s | 7.1 | **74.9** | 25.6 | **127.8** | 30.8 | **68.1** |
+| Restore, s | 11.8 | 22.5 | 18.0 | 31.7 | 17.7 | 21.2 |
+| The archive's worst lag, s | 0.1 | 6.6 | 1.1 | 7.7 | 0.9 | 4.5 |
+| The primary's µs for a payment | 191 | 141 | 194 | 154 | 197 | 144 |
+| The machine's | 465 | 360 | 452 | 357 | 470 | 341 |
+| `peak_memory_gib` | 2.5 | 4.3 | 2.4 | 4.3 | 2.5 | 4.2 |
+| Least free memory, GiB | 56 | 37 | 54 | 35 | 54 | 38 |
+| The virtual cores waited for the host, s | 30 | 14 | 17 | 18 | 12 | 6 |
+
+**The backup is worse in all three runs, and the cause is not known.** With the same command on another machine, db1beced3 took 19 to 20 s with a p99 of 7 ms in its two good runs.
+The cores waited little for the host. The median latency in the backup stayed at 2.3 to 2.4 ms and p99.9 is close to p99, which suggests a few long stalls. No run was traced.
+
+### Beside the targets
+
+For the memory rig: median and range. The disk's rows are of earlier commits. "Traced" is [the one whole passing run at 40,000](collecting-after-rejoin.md), of a build with tracing added.
+
+| | 0.4.0 | 0.5.0 | Target | |
+|---|--:|--:|--:|---|
+| Disk: rate held through backup, failover and rejoin | 20,000 | 40,000 | 40,000 | Met in one run, traced |
+| Disk: KB; transfers for a payment | 32.3; 2.54 | 17.4; 0.73 | 22; 1.6 | Met in one run, at 20,000 |
+| Memory: top rate | 51,500 (50,100 to 52,600) | 76,800 (65,000 to 77,400) | Twice | Missed: 1.49 times |
+| Memory: the machine's µs at peak | 465 (452 to 470) | 357 (341 to 360) | Half | Missed: 0.77 |
+| Memory: p99, quiet, ms | 6.5 (6.5 to 9.4) | 7.0 (6.3 to 7.6) | 5 | Missed |
+| In a backup | 10.0 (8.4 to 11.9) | 1,528 (579 to 1,528) | 10 | **Missed, and far worse than 0.4.0** |
+| In a rejoin | 242 (121 to 326) | 33 (30 to 35) | 25 | Missed |
+| Memory: rejoin at 40,000, s | 11.5 (11.5 to 12.4) | 3.06 (2.96 to 3.16) | 3 | Missed narrowly in two runs of three |
+| Disk: rejoin at 20,000, s | 7.5 | 1.8 | 3 | Met in one run |
+| Disk: rejoin at 40,000, s | | 4.1 | 7 | Met in one run, traced |
+| Disk: bytes in a rejoin for a byte of log | About 4.1 | About 1.8 | 1.6 | Missed, by the estimate below |
+| A rejoin's core-seconds for a GB of log | | | 2 | The rigs do not measure it |
+| Page versions read at 2 TiB, GB | | | 0.5 | The rigs do not measure it |
+
+## Earlier commits
+
+### The memory rig
 
 `bench/rig.py memory --rate 40000 --seconds 8 --repo-dir DIR`, with the repository on the disk. 0.5.0 is db1beced3. All six runs passed every check, and rejoined by rewind.
 
@@ -34,7 +84,7 @@ Untouched memory is slow there, so 104 GiB were written to `/dev/shm` and remove
 An earlier fill had failed on a cold machine. So before memory was touched, 0.5.0 ran with `--seconds 1 --warm-s 1`, and was stopped after 60 s, just before the rejoin.
 The fill passed, so that failure is still unexplained. The top rate was 10,576, and n4 warned that its log disk delayed work by 68 ms.
 
-## The disk rig
+### The disk rig
 
 `bench/rig.py disk --rate RATE --seconds 8`. 0.5.0 is 776d4e78e. **There was time for one run of each, not three,** and only the first reached its checks.
 
@@ -57,7 +107,7 @@ The new primary's log said "writes wait for checkpoints on n2, at 190.6 MB of lo
 
 0.4.0's top was 26,000 to 29,000 in earlier runs, so the gain is nearer two times than three. The backups are not of equal size, since a faster build makes more payments before its backup.
 
-## Beside the targets
+### Beside the targets then
 
 For the memory rig: median and range.
 
