@@ -35,6 +35,7 @@ All six runs passed every check, and rejoined by rewind.
 
 **The backup is worse in all three runs, and the cause is not known.** With the same command on another machine, db1beced3 took 19 to 20 s with a p99 of 7 ms in its two good runs.
 The cores waited little for the host. The median latency in the backup stayed at 2.3 to 2.4 ms and p99.9 is close to p99, which suggests a few long stalls. No run was traced.
+Two changes since then are suspects: bulk work on a tmpfs has no window, so nothing paces the backup's reads; and runs are written and merged on the repository's disk. The second may also explain the higher peak of memory.
 
 ### Beside the targets
 
