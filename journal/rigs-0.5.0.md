@@ -2,7 +2,7 @@
 
 **Question.** Does 0.5.0 meet its targets for peak and for rejoin? In memory, ad36de7e6 held peak and passed every check in three runs of three. Its top rate is 1.5 times 0.4.0's, and it rejoins
 in 3.1 s against 11.5. Both miss their targets, as do the processor and all three latencies. **Its backup at peak got worse: 68 to 128 s with a p99 of 0.6 to 1.5 s, against 7 to 31 s and 8 to 12 ms for 0.4.0.**
-On a disk, earlier commits met the targets for the rate, the traffic for a payment and the time of a rejoin, in single runs.
+**On a disk at 40,000 it failed two runs of three,** though a single traced run had passed just before. Only the disk's traffic for a payment meets its target.
 
 ## Method
 
@@ -37,14 +37,31 @@ All six runs passed every check, and rejoined by rewind.
 The cores waited little for the host. The median latency in the backup stayed at 2.3 to 2.4 ms and p99.9 is close to p99, which suggests a few long stalls. No run was traced.
 Two changes since then are suspects: bulk work on a tmpfs has no window, so nothing paces the backup's reads; and runs are written and merged on the repository's disk. The second may also explain the higher peak of memory.
 
+### The disk rig on ad36de7e6
+
+`bench/rig.py disk --seconds 8`, with 0.4.0 at 20,000 and 0.5.0 at 40,000.
+
+| | 0.4.0 | 0.5.0 | 0.4.0 | 0.5.0 | 0.4.0 | 0.5.0 |
+|---|--:|--:|--:|--:|--:|--:|
+| Top rate | 27,593 | 43,436 | 28,846 | 60,606 | 22,112 | 39,808 |
+| Rate, quiet | 19,994 | **36,341** | 19,996 | **38,115** | 20,003 | 40,010 |
+| p99, ms: quiet; backup; rejoin | 23; 20; 25 | 950; 895; 19 | 21; 13; 12 | 1,411; 895; 24 | 17; 26; 29 | 8.7; 1,468; 25 |
+| Rejoin, s | 6.71 | 8.41 | 12.41 | 5.51 | 9.50 | 2.53, by replay |
+| KB; transfers | 33.1; 2.66 | 16.0; 0.47 | 33.4; 2.71 | 15.8; 0.45 | 32.4; 2.55 | 18.6; 0.62 |
+| The virtual cores waited for the host, s | 4 | 5 | 10 | 93 | 38 | 10 |
+| Outcome | Passed | **Out of memory** | Passed | **Out of memory** | Passed | Passed |
+
+The two failures came after the rejoin, so their data is unchecked. In the run that passed, all clients reconnected 11 s before the planned fault, and the node needed no rewind.
+An unplanned change of primary would fit that, but no logs were kept.
+
 ### Beside the targets
 
-For the memory rig: median and range. The disk's rows are of earlier commits. "Traced" is [the one whole passing run at 40,000](collecting-after-rejoin.md), of a build with tracing added.
+For the memory rig: median and range. The rejoin at 20,000 and the bytes in a rejoin are of an earlier commit.
 
 | | 0.4.0 | 0.5.0 | Target | |
 |---|--:|--:|--:|---|
-| Disk: rate held through backup, failover and rejoin | 20,000 | 40,000 | 40,000 | Met in one run, traced |
-| Disk: KB; transfers for a payment | 32.3; 2.54 | 17.4; 0.73 | 22; 1.6 | Met in one run, at 20,000 |
+| Disk: rate held through backup, failover and rejoin | 20,000 | 36,300 to 40,000 | 40,000 | Missed in two runs of three |
+| Disk: KB; transfers for a payment | 33.1; 2.66 | 16.0; 0.47 | 22; 1.6 | Met |
 | Memory: top rate | 51,500 (50,100 to 52,600) | 76,800 (65,000 to 77,400) | Twice | Missed: 1.49 times |
 | Memory: the machine's µs at peak | 465 (452 to 470) | 357 (341 to 360) | Half | Missed: 0.77 |
 | Memory: p99, quiet, ms | 6.5 (6.5 to 9.4) | 7.0 (6.3 to 7.6) | 5 | Missed |
@@ -52,7 +69,7 @@ For the memory rig: median and range. The disk's rows are of earlier commits. "T
 | In a rejoin | 242 (121 to 326) | 33 (30 to 35) | 25 | Missed |
 | Memory: rejoin at 40,000, s | 11.5 (11.5 to 12.4) | 3.06 (2.96 to 3.16) | 3 | Missed narrowly in two runs of three |
 | Disk: rejoin at 20,000, s | 7.5 | 1.8 | 3 | Met in one run |
-| Disk: rejoin at 40,000, s | | 4.1 | 7 | Met in one run, traced |
+| Disk: rejoin at 40,000, s | | 5.5 and 8.4 | 7 | Met in one of those two |
 | Disk: bytes in a rejoin for a byte of log | About 4.1 | About 1.8 | 1.6 | Missed, by the estimate below |
 | A rejoin's core-seconds for a GB of log | | | 2 | The rigs do not measure it |
 | Page versions read at 2 TiB, GB | | | 0.5 | The rigs do not measure it |
