@@ -173,7 +173,7 @@ class Drill:
         self.screen.done(f"{shard.primary()} took writes {outage} s later")
         return old
 
-    def rejoin(self, old: str) -> None:
+    def bring_back(self, old: str) -> None:
         self.screen.step(f"Paying on for {self.args.down_s:g} s, then starting {old} under that load")
         self.find_primary()
         if not self.loads[-1].follows_failovers:
@@ -187,10 +187,12 @@ class Drill:
             time.sleep(self.args.down_s)
             seconds = self.timed("rejoin", restart)
         time.sleep(2)
-        self.ended = time.time()
         self.result["rejoin_detail"] = self.shard.rejoin_detail(old)
         self.screen.done(f"back in {seconds} s, by {self.shard.rejoin_method(old)}")
         self.screen.picture(self.shard.picture)
+
+    def compare(self) -> None:
+        self.ended = time.time()
         self.screen.step("Comparing pages under load, then checking every node's books")
         self.result["same_pages"] = self.shard.same_pages()
         self.result["compare_s"] = round(time.time() - self.ended, 1)
@@ -269,16 +271,20 @@ class Drill:
         self.stop_clients()
         self.shard.down()
 
+    def take_steps(self) -> None:
+        self.start_shard()
+        self.warm_up()
+        self.find_top_rate()
+        self.back_up()
+        self.bring_back(self.lose_primary())
+        self.compare()
+        self.check()
+        self.restore()
+
     def run(self) -> Result:
         """A run that fails gives the figures that it has, and the reason."""
         try:
-            self.start_shard()
-            self.warm_up()
-            self.find_top_rate()
-            self.back_up()
-            self.rejoin(self.lose_primary())
-            self.check()
-            self.restore()
+            self.take_steps()
         except Exception as error:
             self.note_failure(error)
         self.stop_clients()

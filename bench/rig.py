@@ -9,6 +9,7 @@ main figures. $TIDELINE_BIN names a folder with another build's programs.
 import argparse
 import json
 import os
+import re
 import shutil
 import signal
 import sys
@@ -17,7 +18,9 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
+from typing import NamedTuple
 
 import drill
 import tools
@@ -27,6 +30,7 @@ SPARE_MEMORY = 2**30
 SIZE = "accounts=2000000"
 FOLDER = f"tideline-rig-{os.getpid()}"
 FILE_KINDS = {".pages": "pages", ".kept": "kept", ".log": "log", ".retired": "spare"}
+LOG_LINE = re.compile(r'time=(\S+) level=(\w+) event=(\S+) message="?(.*?)"?$')
 # For the last line: each figure's place in the result.
 MAIN_FIGURES = {
     "top": "top.tps",
@@ -47,7 +51,23 @@ MAIN_FIGURES = {
     "disk_kb": "a_payment.kb",
     "transfers": "a_payment.transfers",
     "free_gib": "least_free_gib",
+    "stolen_percent": "stolen_percent",
+    "unplanned_primaries": "unplanned_primaries",
 }
+
+
+class Event(NamedTuple):
+    at_s: float
+    node: str
+    level: str
+    kind: str
+    message: str
+
+    def is_election(self) -> bool:
+        return self.kind == "role.changed" and "-> primary" in self.message
+
+    def describe(self) -> str:
+        return f"{self.node} at {self.at_s} s: {self.message}"
 
 
 def on_stop_signals(handler: Callable[[int, object], None]) -> None:
@@ -72,6 +92,22 @@ def gib_in_files(folder: Path) -> dict[str, float]:
     return {kind: round(size / 2**30, 1) for kind, size in sizes.most_common() if size >= 2**26}
 
 
+def events_in(folder: Path, start: float, end: float) -> list[Event]:
+    """What the nodes logged between two times, in order."""
+    events = []
+    for log in folder.glob("n*.log"):
+        for line in filter(None, map(LOG_LINE.match, log.read_text(errors="replace").splitlines())):
+            if start <= (at := datetime.fromisoformat(line[1]).timestamp()) < end:
+                events.append(Event(round(at - start, 1), log.stem, line[2], line[3], line[4]))
+    return sorted(events)
+
+
+def processor_ticks() -> tuple[int, int]:
+    """Those that a virtual machine's host withheld, and all."""
+    ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
+    return ticks[-1], sum(ticks)
+
+
 class Rig(drill.Drill):
     """Also counts what the whole machine spends, so nothing else may run on it."""
 
@@ -81,6 +117,18 @@ class Rig(drill.Drill):
         self.result |= {"rig": args.rig, "program": shutil.which("tideline")}
         self.result["least_free_gib"] = tools.available_memory() >> 30
         self.result["files_then_gib"] = {}
+        self.loaded_at = self.stopped_at = float("inf")
+        self.first_ticks = processor_ticks()
+        self.planned_elections: list[tuple[float, float]] = []
+
+    def start_shard(self) -> None:
+        super().start_shard()
+        self.loaded_at = time.time()
+
+    def lose_primary(self) -> str:
+        lost = super().lose_primary()
+        self.planned_elections.append((self.spans["frozen"][0], time.time()))
+        return lost
 
     def timed(self, name: str, work: Callable[[], object]) -> float:
         before = tools.machine_spent()
@@ -96,11 +144,13 @@ class Rig(drill.Drill):
                 self.result["files_then_gib"] = gib_in_files(self.args.dir)
             time.sleep(0.2)
         self.result["least_free_gib"] = 0
-        self.result.setdefault("failed", "the machine is out of memory")
+        held = ", ".join(f"{kind} {gib}" for kind, gib in self.result["files_then_gib"].items())
+        self.result.setdefault("failed", f"the machine is out of memory; GiB in files: {held}")
         os.kill(os.getpid(), signal.SIGTERM)
 
     def stop_shard(self) -> None:
         """The restored node needs their memory."""
+        self.stopped_at = time.time()
         super().stop_shard()
         for node in self.args.dir.glob("shard/n[0-9]"):
             shutil.rmtree(node)
@@ -109,8 +159,30 @@ class Rig(drill.Drill):
         on_stop_signals(lambda *_: None)  # Nothing may interrupt the report, or giving the memory back.
         super().stop_clients()
 
+    def note_troubles(self) -> None:
+        """What may explain a bad run. The nodes' logs go with their folders."""
+        events = events_in(self.args.dir / "shard", self.loaded_at, self.stopped_at)
+        elected = list(filter(Event.is_election, events))
+        planned = sum(
+            any(map(Event.is_election, events_in(self.args.dir / "shard", *span)))
+            for span in self.planned_elections
+        )
+        self.result["new_primaries"] = [each.describe() for each in elected]
+        if len(elected) > planned:
+            self.result["unplanned_primaries"] = len(elected) - planned
+        warnings = self.result["warnings"] = {}
+        for each in events:
+            if each.level != "info" or each.kind == "flow.limited":
+                warnings.setdefault(each.kind, {"times": 0, "first": each.describe()})["times"] += 1
+        self.result["began_s"] = {
+            name: round(span[0] - self.loaded_at, 1) for name, span in self.spans.items()
+        }
+        stolen, ticks = (now - then for now, then in zip(processor_ticks(), self.first_ticks, strict=True))
+        self.result["stolen_percent"] = round(100 * stolen / max(1, ticks), 1)
+
     def summarise(self) -> None:
         super().summarise()
+        self.note_troubles()
         on_disk = self.args.rig == "disk"
         if paid := self.result.get("quiet", {}).get("acknowledged"):
             cost = self.costs["quiet"]
@@ -159,10 +231,9 @@ def parse_with_rig(parser: argparse.ArgumentParser) -> tuple[argparse.Namespace,
     return args, folders
 
 
-def main() -> int:
-    args, folders = parse_with_rig(make_parser(__doc__))
+def run_and_report(args: argparse.Namespace, folders: list[Path], kind: type[Rig]) -> int:
     tools.prepare_path()
-    with drill.new_folders(folders, args.keep), drill.prepared(args, Screen(), 0, Rig) as rig:
+    with drill.new_folders(folders, args.keep), drill.prepared(args, Screen(), 0, kind) as rig:
         result = rig.run()
     print(json.dumps({key: value for key, value in result.items() if key not in ("series", "spans")}))
     print(last_line(result))
@@ -170,4 +241,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(run_and_report(*parse_with_rig(make_parser(__doc__)), Rig))

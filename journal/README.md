@@ -33,6 +33,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [A rejoin's pipeline](rejoin-pipeline.md) | What holds a rejoin back once receipts stay in the log |
 | [Taking log in](taking-log-in.md) | Patch files read in waves, and fewer copies on a standby |
 | [Summaries of versions](version-summaries.md) | To read and check page versions a block at a time |
+| [What runs out](what-runs-out.md) | A rejoin's timeline, four trials that gained nothing, and why the top rate stops where it does |
 | [Resuming a resync](resuming-a-resync.md) | A mark in the control file, and no empty pages on the link |
 | [Catching up on a saturated disk](catching-up-under-overload.md) | What share of the disk a returning node gets |
 | [Comparing pages](compare.md) | How to compare nodes that are never at one position |
@@ -62,6 +63,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [One disk at peak](disk-at-peak.md) | Where its time goes, and why a backup of replaced values is slow |
 | [Large values in order](values-in-order.md) | Page numbers that follow the log; who holds the disk rig's memory |
 | [Collecting after a rejoin](collecting-after-rejoin.md) | To leave the disk to the missed log; what made the spikes of p99 |
+| [Slow spells](slow-spells.md) | That the collector sits out a disk's slow spell |
 | [Stalls](stalls.md) | To free old log slowly |
 | [Disk space](disk-space.md) | What a full disk refuses, and holes for free pages |
 
@@ -118,10 +120,14 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [A sorted restore](sorted-restore.md) | To replay by page, not through the cache |
 | [Rollback as a rewind](rollback-as-a-rewind.md) | That a standby stages the old pages, and one swap of the record decides |
 | [Frames and runs](frames-and-runs.md) | Any page of any moment by ranged reads, and no light backups |
+| [The archive beside runs](archive-beside-runs.md) | Why runs starved the archive and backups, and what they cost |
 | [Absent pages](absent-pages.md) | How a node serves before it has its pages |
+| [Reads beside a fill](reads-beside-a-fill.md) | To fetch absent pages together, and ahead of the filler |
 | [Reading the past](reading-the-past.md) | How a moment is found among old versions, what a window costs, and how rows are salvaged |
 | [A second repository](second-repository.md) | An archiver for each, a copier for backups, and pins |
 | [Backups that outlive the log](backups-that-outlive-the-log.md) | That their own log stays in the archive |
+| [A shard that follows](a-shard-that-follows.md) | That every node replays the archive, and a promotion is a forced failover |
+| [The old site](the-old-site.md) | The fence, a planned move, and the return by rewind |
 | [A restore without barriers](restore-without-barriers.md) | One pool of threads; resuming; reusing a folder; short chains |
 
 ## Operating
@@ -130,6 +136,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 |---|---|
 | [The admin port](admin-port.md) | cpp-httplib over our own streams |
 | [The shard's own etcd](local-etcd.md) | Client certificates from the first moment |
+| [Many shards](many-shards.md) | Restarts in turn, dead shards, and new keys in three rounds |
 | [Concerns](concerns.md) | That nodes judge their health, for `status` and alerts alike |
 | [Diagnosis](diagnosis.md) | How `status` finds what commits wait for, and rehearses the next fault |
 

@@ -27,7 +27,7 @@ Five nodes ran once, with 0.5 GB and 2,000 payments a second. They saved a write
 A read-only copy answered after 2.0 to 2.4 s and 118 MB, by estimate mostly the log past the last run, which the command and the node each read. With another end of the log that was 39 MB.
 1,000 random rows took 48 MB more, and 29 to 34 s, since one statement looks its keys up one after another.
 
-20 GB was not run, nor a repository of 2 TiB. The node's own part at 2 TiB, on ext4, is 0.8 s: laying out the files, leading, and reading a page from a stand-in.
+[A later entry](reads-beside-a-fill.md) has newer figures. A repository of 2 TiB was not run. The node's own part at 2 TiB, on ext4, is 0.8 s: laying out the files, leading, and reading a page from a stand-in.
 
 ## Options
 

@@ -96,3 +96,51 @@ Each was tried on the real programs by someone who wrote none of it, between `9e
 Three failures have no known cause, and did not repeat: a node that went on logging after its test had sent `SIGSTOP`, a script with an old copy of the second repository, and a trial with
 experimental segment settings whose nodes did not catch up. Simulated seed 139 showed [a real wait](bugs/switchover-waits-for-a-silent-successor.md).
 Seeds 81 and 167 showed a wrong comparison: a power cut between a hole and its version leaves a blank page, which replay mends. Only such a page is now excused.
+
+## The last checks
+
+The outside scripts of the bugs of 0.4.0 and earlier, but for those on size and three on regions, ran on `a33268d` at a load of 60 to 125. Of 209, 204 were right.
+
+| Not right | Why |
+|---|---|
+| `scans_never_yield` | It times statements, and failed under load before |
+| `foreign_page_spoils_the_count`, `verify_fails_falsely_beside_expiry` | Their set-up, as above. The forms that were carried over did not run again |
+| `full_repository_keeps_failed_backup` | Its first backup no longer fitted, probably because of runs. Those now leave a folder its last GiB |
+| `failed_scheduled_backup_stops_archiving` | Its set-up needs a backup to fail, and none did. The cause was not traced |
+
+Three runs of the simulator failed on trees that were under way. Any change of code draws other runs from a seed, so the later passes of the first two show nothing.
+
+| Seed | Outcome |
+|---|---|
+| 11, at `a54011f` | A restarted standby received all log, but one append of it never returned, and it was still catching up after 30 s. **Not fixed** |
+| 2, on demand | An unfilled node was outside the sync set 40 s after its disk had room again. **Not fixed** |
+| 19 | The check was wrong. A power cut had torn two pages that the restored node wrote after its target, and replay mended them. It excused that only for a page of zeros |
+
+In both stuck runs a thread was in `LogKeeper::cover`. By reading, that adds segments for a whole batch while `flushed` stands still, and `prepare` drops them again as spare.
+The likely fix, which was not built, is for `prepare` to drop none below what `cover` needs.
+
+Someone who wrote none of it tried the second site on `58ba8d8`. A planned move trusted the answer to an earlier fence, although the old site had since gone on, and said that it lacked nothing. It now refuses such an answer.
+The other finds are among the known issues. Moves, lost sites, racing promotions and kills during a return lost nothing that was not listed. S3, sequences and kills during a fill were not tried.
+
+After the last change, two checks from a record and two torture runs shared four cores by mistake. The first check failed: a node that resynced under load was still catching up after 60 s.
+That ended the run before its final read, so the judge also took two writes that were under way for discarded ones. The archive lists both as commits.
+Both torture runs ended as stuck, with all five nodes serving and `status` taking 3 to 5 s, so they checked no write. On 28 cores, with the same seeds and two minutes each, all four passed.
+So did `scans_never_yield`, `full_repository_keeps_failed_backup`, and the scripts on a lost region and a barred node.
+
+## The new promises, from a record
+
+The outside check gained twelve promises: of restores on demand, the past, a running rollback, the second repository, slots, notifications, and waiting for one's own write.
+Eight of its new rules were each given a spoiled record, and objected. These runs were on `55f8f38`, and short. The first four shared four cores, at a load of about 80.
+
+| Check | Seed | Size | Outcome |
+|---|---|---|---|
+| From a record, with the new promises | 51000 | 4 episodes, 5,813 writes, 5,827 streamed commits, 5,791 notifications, 548 reads of the past, 572 awaited writes | **The judge crashed** on a clash of two of its names. Mended, it passed the same record |
+| From a record, with losses | 51000 | 3 episodes, 7,297 writes | Passed |
+| Torture | 51000 | 1 episode, 14,856 writes | **Failed:** `stuck`, so its reads and writes were not judged |
+| Torture, with a second site | 51001 | 2 episodes, 9,533 writes | Passed |
+| From a record, running rollbacks | 51002 | 2 rollbacks, 4,188 writes | Passed |
+| Torture, with a second site | 51003 | 5 episodes, 14,725 writes, 7 restores killed as they filled | Passed |
+| Torture, only outages of the second repository | 51005 | 25 s | A first try **failed** before it made a shard, since its script came from standard input. Then: Passed |
+
+In the stuck run, every `status` of the last minute showed a whole shard, and 1,778 writes were acknowledged in its last 40 s. But `status` took 1 to 4.8 s on those cores, and the harness gives a fresh one only 1.5 s.
+That limit was not changed, and the seed was not run again. The torture runs 51000 and 51001 made no restore on demand, by a mistake in the harness.

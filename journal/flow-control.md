@@ -28,7 +28,7 @@ its allowance and a little less above. There is no limit until it has been behin
 | Replay on the best standby | 2 MiB | 0.5 s | If away, limping or stuck |
 | Replay on the others | 2 MiB | 4 s | Also if under half of the rate |
 | The primary's checkpoints | Five quarters of `redo_distance` | 4 s | If stuck |
-| The archive | The 256 MiB that it uploads at once | 1 s | If failing, or under half of the rate |
+| The archive | The 256 MiB that it uploads at once; [now the room that is left](archive-beside-runs.md) | 1 s | If failing, or under half of the rate |
 
 A standby's checkpoints hold its replay back, so they need no row; they had one until `5ef97f5`.
 Four seconds outlast the 1.5 s in which a node finds that it limps, so a limp never reaches the clients. The first column stops a

@@ -45,3 +45,9 @@ come later than their punch, and only a quiet machine with a real disk could sho
 [A prototype](prototypes/return-pace.patch) adds a pace that rises by a tenth every 250 ms, and halves when clients wait a quarter longer than usual for each byte that they log.
 Its one run dropped a sparse 64 GiB in memory beside 2,000 payments a second, on four cores that other work kept full. It gave 102 to 125 MiB/s, where the trickle
 alone comes to 109. Noise probably held it back. With no gain shown, it is not in the product.
+
+## No copy of a vacant page
+
+At 1,793 MiB/s, the cleaner took 82% of the primary's time. Over half of that went into copying each vacant page, checking and sealing the copy, and checking it again to find that it needs only a hole.
+A frame now remembers the record that vacated it, and the writer passes on the position alone. Comparing the frame's bytes would need no field, but most of the cost was in fetching them.
+Three nodes then freed 2,535 MiB/s, though another large run shared their four cores. That run was in memory, and the earlier one on a disk.

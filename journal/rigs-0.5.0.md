@@ -1,8 +1,42 @@
 # The rigs: 0.5.0 beside 0.4.0
 
-**Question.** Does 0.5.0 meet its targets for peak and for rejoin? In memory, ad36de7e6 held peak and passed every check in three runs of three. Its top rate is 1.5 times 0.4.0's, and it rejoins
-in 3.1 s against 11.5. Both miss their targets, as do the processor and all three latencies. **Its backup at peak got worse: 68 to 128 s with a p99 of 0.6 to 1.5 s, against 7 to 31 s and 8 to 12 ms for 0.4.0.**
-**On a disk at 40,000 it failed two runs of three,** though a single traced run had passed just before. Only the disk's traffic for a payment meets its target.
+**Question.** Does 0.5.0 meet its targets for peak and for rejoin? In memory it holds peak, its top rate is 1.3 times 0.4.0's, and it rejoins in 2.7 s against 12.0.
+The top rate, the processor and two of three latencies miss their targets. On one disk it held peak in the last three runs, **but one rejoin took 30 s,** and [a run just before](slow-spells.md) fell below peak.
+
+## The release
+
+These runs follow the fix of [the slow backup](archive-beside-runs.md), whose cause the later sections did not know. Commands and machine are as below. 0.5.0 is 035811303, which lacks the collector's allowance for slow spells, and later changes to the second site and to commands.
+
+| Memory rig; all passed every check | 0.4.0 | 0.5.0 | 0.4.0 | 0.5.0 | 0.4.0 | 0.5.0 |
+|---|--:|--:|--:|--:|--:|--:|
+| Top rate | 51,939 | 64,845 | 50,637 | 69,070 | 53,114 | 76,084 |
+| Least rate of the three phases | 39,993 | 39,880 | 39,906 | 39,816 | 40,000 | 39,973 |
+| p99, quiet, ms | 7.9 | 6.9 | 6.5 | 6.6 | 5.6 | 6.7 |
+| In the backup | 14.6 | 7.1 | 10.4 | 7.1 | 6.5 | 6.9 |
+| In the rejoin | 151 | 42 | 332 | 37 | 81 | 34 |
+| Rejoin by rewind, s | 11.40 | 3.16 | 12.03 | 2.51 | 12.18 | 2.65 |
+| Backup, s | 7.5 | 29.1 | 7.5 | 15.2 | 32.5 | 17.2 |
+| Restore, s | 12.5 | 14.4 | 13.0 | 10.8 | 17.1 | 11.2 |
+| The archive behind at worst, s | 0.10 | 0.88 | 0.59 | 0.64 | 0.78 | 1.07 |
+| µs for a payment: the primary; the machine | 186; 470 | 151; 324 | 186; 466 | 151; 327 | 189; 479 | 144; 325 |
+| A node's peak memory, GiB | 2.5 | 2.1 | 2.3 | 2.2 | 2.4 | 2.3 |
+| The virtual cores waited for the host, s | 36 | 39 | 59 | 6 | 6 | 2 |
+
+| Disk rig, 0.4.0 at 20,000 and 0.5.0 at 40,000; all passed every check | 0.4.0 | 0.5.0 | 0.4.0 | 0.5.0 | 0.4.0 | 0.5.0 |
+|---|--:|--:|--:|--:|--:|--:|
+| Top rate | 26,635 | 57,370 | 27,482 | 60,287 | 24,030 | 58,537 |
+| Least rate of the three phases | 19,991 | 39,999 | 19,997 | 39,966 | 18,709 | 40,002 |
+| p99, quiet, ms | 20 | 8.7 | 20 | 15 | 29 | 9.4 |
+| In the backup | 25 | 13 | 17 | 11 | 969 | 42 |
+| In the rejoin | 23 | 32 | 22 | 12 | 20 | 43 |
+| Rejoin by rewind: s; GB through the disk | 6.95; 12.4 | 3.85; 7.9 | 7.60; 12.0 | **29.89**; 18.3 | 8.18; 12.9 | 4.71; 8.3 |
+| Backup, s | 11.7 | 15.6 | 11.6 | 15.2 | 15.1 | 16.7 |
+| Restore, s | 6.9 | 13.6 | 7.1 | 16.4 | 7.6 | 13.6 |
+| The disk, for a payment: KB; transfers | 33.1; 2.62 | 18.0; 0.57 | 33.1; 2.61 | 17.8; 0.57 | 32.6; 2.54 | 17.7; 0.56 |
+| Least free memory, GiB | 60 | 32 | 59 | 24 | 58 | 30 |
+| The virtual cores waited for the host, s | 2 | 9 | 2 | 13 | 30 | 10 |
+
+The slow rejoin was not traced. Its disk moved 610 MB/s, which fits a slow spell.
 
 ## Method
 

@@ -19,7 +19,7 @@ Five nodes shared four cores of a crowded machine, so bytes say more than times.
 | 200 GiB | **Rewind** | 1.2 to 1.5 GB, of which 1.0 to 1.3 are page versions | 3.0, 3.2 and 3.6 s | 7.1 to 7.8 s |
 
 At 8 GiB, the primary reads the changed pages once from its staging file and once for the first standby, with 42 to 60 MB of versions and 10 MB from the repository.
-That standby then reads 265 MB for the other three. 1% of 200 GiB was not run: five copies and their log did not fit.
+That standby then reads 265 MB for the other three.
 
 ## Free pages
 
@@ -65,8 +65,22 @@ Only the last was built.
   to the right point gave 5,000 numbers again. Now only a rollback that the target's own history holds counts.
 - One request to stop writes seemed enough. A leader that stalled missed the stop, and waited a minute for it, while a shard with no other standby saved nothing. It now asks again each second.
 
+## A stopped shard
+
+A restored folder has blanks of which no log tells, so the other nodes resynced and read everything.
+
+| Option | Verdict |
+|---|---|
+| Rewind, and log a record that clears each blank | Blanks may be most of a database. And a node that is behind would replay old edits onto copied blanks. Not built |
+| Derive the blanks from two lists of changed pages | No new message, but it misses a stale free page from an incremental of 0.4.0. Not built |
+| **Resync, but compare versions in place of hashes** | 8 bytes a page on the link, and no new state. An interrupted one reads what is left |
+
+With five nodes of 8 GiB, the primary read 0.45 GB and the others no page; writes resumed after 8.0 s, of which `restore --reuse` took 5.5 s. That still reads all pages of its folder.
+
 ## What is left
 
+- With 1.2% of 200 GiB changed (`bench/sparse.py --rollback`), writes stopped for 6.3 s. But the new primary read 15.0 GB until all served, which is 7% against a target of 5%:
+  10.1 GB of pages, 2.6 of staging and 2.1 of versions. That is four times the changed pages, so it may have served every standby. We did not find out.
 - Each node reads all page versions two or three times. That is about half of the outage at 200 GiB by estimate, and grows with the database.
 - The leader reads the log since the backup once for each `cache_size` of changed pages, on one thread, and fetches whole pieces. `PastPages` is the one place where ranged reads and runs of changes would go.
 - A change of primary while the standby prepares ends the command, and its work is lost.

@@ -41,7 +41,7 @@ A third machine ran six rejoins in a row, with stopwatches. Its build also held 
 | Those three, and groups' buffers that grow twice as fast | 4.10 | 42 | 2.5; 2.0; 0.9 |
 
 None was kept. Log comes in at 2.1 GB/s, for 3.9 to 4.1 core-seconds a GB. The one appender is occupied for over nine tenths of the time, so it is the limit.
-The next step is to let each conduit verify its own chunk. The thread that writes the log would then allow about 3 GB/s.
+The next step is to let each conduit verify its own chunk. The thread that writes the log would then allow about 3 GB/s. [A later timeline](what-runs-out.md) found replay as busy.
 
 ## A standby that keeps up
 

@@ -42,3 +42,10 @@ At 512 GiB, a rewind of 921 MiB of pages read 241 MB, where [an earlier run](rej
 - In the background, the census and a primary's survey still read every block that has a logged version, and the first return of spare places in a file reads all its versions.
 - A chunk takes its whole memory from its first block on.
 - A checkpoint writes the summaries that changed. On a node of more than 1.5 GiB it also syncs them. What that costs at peak was not measured.
+
+## A primary that is cut off
+
+We had expected 0.25 GB for a rewind at 2 TiB. `bench/sparse.py --diverge-seconds 20`, with 1.45 GB of scattered pages, read **4,545 MB** of versions in 16.6 s.
+Versions also go to the journal when 262,144 wait in memory. Only a checkpoint then stored their summaries and dropped the older digests, and a primary that is cut off ends none.
+So every family had two digests. That overflow now confirms too, at the price of two syncs and up to 5.5 MB for each 2 GiB of written pages.
+The same command then read **242 MB** for 1.48 GB of pages, and rejoined in 3.7 s. Each ran once.

@@ -3,6 +3,7 @@
 Each entry says who found it, how it showed, its cause, the fix, its test and its cost. The [known issues](../../docs/known-issues.md) are those still open.
 
 - [The clock of a backup's node decided a restore to a time](a-backups-clock-decided-a-restore.md)
+- [A barred node held payments back](a-barred-node-held-payments-back.md)
 - [`pause` or `node bar` made an old record look current](a-command-made-an-old-record-current.md)
 - [A count that went into an old copy made it the repository](a-count-went-into-an-old-copy.md)
 - [A fresh copy of the repository passed for it](a-fresh-copy-of-the-repository.md)
@@ -14,6 +15,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [`restore-point` succeeded for a point that only a stale copy had](a-restore-point-in-a-stale-copy.md)
 - [A stall of the watcher passed for the silence of the watched](a-stall-passed-for-silence.md)
 - [Any answer with status 200 counted as a stored object](a-strangers-200.md)
+- [A swapped repository left a span that nothing restored](a-swapped-repository-left-a-span.md)
 - [No election followed a loss that was accepted](accepted-loss-was-doubted.md)
 - [`node add` of a member that was down dropped that one's own settings](adding-a-member-again-dropped-its-settings.md)
 - [At REPEATABLE READ, pg_advisory_unlock answered without a proof](advisory-unlock-had-no-proof.md)
@@ -253,6 +255,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Shelving read the header of a page that was being loaded](shelving-read-a-loading-page.md)
 - [A remount made a listing short](short-listings.md)
 - [Silence taken for absence](silence-taken-for-absence.md)
+- [Commands that give up history passed over the second repository](silent-second-repository.md)
 - [One file was believed on its own word](single-files.md)
 - [A slow election passed for a step of the clock](slow-election-passed-for-a-clock-step.md)
 - [A slow S3 holds up `restore-point`](slow-s3-holds-a-restore-point.md)

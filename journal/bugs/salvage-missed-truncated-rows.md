@@ -11,4 +11,15 @@ A rewrite changes it too. That only adds suspects, and an updated row among them
 Rows whose key is taken could have gone into a table of their own, outside the printed statements. Their payments would then have been put back on the new holder's account.
 So they count as lost, and nothing goes back until the operator has settled the keys.
 
-After a `DELETE`, a key that was inserted again still looks like an update. Only the log could tell them apart.
+## The same after a DELETE
+
+A key that was inserted again looked like an update, so the old row and its cascades were left out. We guessed that only the log could tell the two apart.
+
+| Option | Verdict |
+|---|---|
+| Read the log since the moment | Exact, but 1.2 TB for each hour of peak |
+| Compare contents | Reads every large value, takes each update for a loss, and misses the cascades of a row that was inserted again as it was |
+| Compare the rows' headers, through the hidden column `tideline_version` | Chosen. A header already counts insertions over a tombstone, and marks a version that has none before it |
+
+Within the history window no tombstone is removed, so the count is exact. Without one, a key may have been deleted, cleaned up, inserted and then updated, which leaves no trace.
+So there each updated row is *doubtful*, as is each missing row that referred to one. They are stored and named, but not put back. That costs a search of the referrers of every row that was updated since.

@@ -5,6 +5,7 @@
 #include "cli/backup_driver.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/repository_swap.h"
 #include "cli/restore.h"
 #include "node/archiving/sql_check.h"
 #include "node/config/repo_settings.h"
@@ -35,6 +36,7 @@ struct BackupFlags {
   std::string keep_monthly;
   std::string log_keep;
   bool release = false;
+  bool last_is_lost = false;
   std::string pin;
   bool dry_run = false;
   TargetFlags target;
@@ -317,7 +319,10 @@ Result<> init(const BackupFlags& flags) {
   const Config config = flags.repo.second ? TRY(second_of(link.config())) : link.config();
   TRY(keep_owners(config));
   const auto repository = TRY(repo::Repository::open(repository_options(config, record.id)));
-  const bool is_new = !repository->connect({});
+  const Result<> found = repository->connect({});
+  const bool is_new = !found;
+  if (is_new && found.error().code != ErrorCode::kNotFound) return fail(found.error());
+  if (is_new && !flags.repo.second && !flags.last_is_lost) TRY(refuse_needless_span(link, record.id));
   TRY(repository->adopt({}));
   if (flags.repo.second) {
     if (!TRY(repo::pin_for_other(*repository, link.config().repo, {})))
@@ -327,18 +332,14 @@ Result<> init(const BackupFlags& flags) {
     return {};
   }
   fmt::print("{} is this shard's repository. If it is new or an old copy, take a backup now.\n", config.repo);
-  if (is_new) {
-    note(
-        "It restores nothing before that backup's end. To move to another place or key without such a span, "
-        "add "
-        "it as second_repo first.");
-  }
+  if (is_new) note("It restores nothing before that backup's end.");
   return {};
 }
 
 Result<> claim(const BackupFlags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.repo.shard));
   const ShardRecord record = TRY(link.store().read(link.config().shard));
+  if (!record.follows.empty()) return fail(only_follows());
   TRY(keep_owners(link.config()));
   const auto repository = TRY(repo::Repository::open(repository_options(link.config(), record.id)));
   std::vector<repo::Pulse> pulses = TRY(repo::read_pulses(*repository, {}));
@@ -442,10 +443,11 @@ void add_backup_commands(Command program) {
       .run([&flags] { return claim(flags); });
 
   backup
-      .add("init",
-           "Begin an empty repository, or accept an old copy, when the last one is lost or left behind",
+      .add("init", "Begin an empty repository, or accept an old copy, when the last one is lost",
            {"tideline backup init"})
       .flag("--second", flags.repo.second, "Do so for the second repository")
+      .flag("--without-repository", flags.last_is_lost,
+            "The last repository is gone for good; do not look for it")
       .shard(flags.repo.shard)
       .run([&flags] { return init(flags); });
 }

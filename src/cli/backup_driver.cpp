@@ -95,7 +95,11 @@ class BackupDriver {
   std::optional<Member> find_successor(Instant deadline) {
     while (sleep_for(patience_.in_outage() ? kPauseInOutage : kPause, stop_) && now() < deadline) {
       Survey survey = link_.survey();
-      std::erase_if(survey.nodes, [](const NodeView& node) { return !node.serves(); });
+      // A barred node may be far away, so it takes over only if --from named it.
+      std::erase_if(survey.nodes, [&](const NodeView& node) {
+        return !node.serves() || (survey.record && survey.record->is_barred(node.member.name) &&
+                                  std::ranges::count(request_.helpers, node.member.name) == 0);
+      });
       if (survey.nodes.empty()) continue;
       std::ranges::stable_partition(survey.nodes,
                                     [](const NodeView& node) { return node.state() == "standby"; });

@@ -74,7 +74,8 @@ void describe_loss(const Survey& survey, const Member& successor, const Json& pl
 Json json_of(const Losses& losses, bool accept_data_loss) {
   return {{"accept_data_loss", accept_data_loss},
           {"without", losses.members},
-          {"without_repository", losses.repository}};
+          {"without_repository", losses.repository},
+          {"without_second_repository", losses.second_repository}};
 }
 
 Result<Failover> plan_failover(const ShardLink& link, const Survey& survey, const FailoverWish& wish) {

@@ -63,7 +63,8 @@ Result<> failover(const Flags& flags) {
 // heard of it when this returns.
 Result<> set_paused(const Flags& flags, bool paused) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
-  const std::vector<NodeView> nodes = link.survey().nodes;
+  const Survey survey = link.survey();
+  const std::vector<NodeView>& nodes = survey.nodes;
   TRY(link.store().update(link.config().shard, [&](ShardRecord& record) -> Result<> {
     // A write could make an etcd that has gone back in time look current.
     for (const NodeView& node : nodes) {
@@ -82,7 +83,8 @@ Result<> set_paused(const Flags& flags, bool paused) {
   if (flags.json) {
     print_json({{"paused", paused}});
   } else {
-    fmt::print("Automatic failover is {}.\n", paused ? "off until `tideline resume`" : "on");
+    fmt::print("{} is {}.\n", survey.follows() ? "Replay" : "Automatic failover",
+               paused ? "off until `tideline resume`" : "on");
   }
   return {};
 }
@@ -133,6 +135,7 @@ void add_role_commands(Command program) {
       .option("--without NODE", flags.losses.members,
               "A node whose disk is lost for good. If it is the only one, nothing is lost")
       .flag("--without-repository", flags.losses.repository, "The repository is lost too; do not read it")
+      .flag("--without-second-repository", flags.losses.second_repository, "The same, for the second one")
       .flag("--yes", flags.yes, "Do not ask")
       .run([&flags] { return failover(flags); });
   add("pause", "Turn automatic failover off", {"tideline pause"}).run([&flags] {
@@ -145,6 +148,7 @@ void add_role_commands(Command program) {
       {"tideline recover-etcd", "tideline recover-etcd --without n4"})
       .option("--without NODE", flags.losses.members, "A node that is gone for good")
       .flag("--without-repository", flags.losses.repository, "The repository is lost too; do not read it")
+      .flag("--without-second-repository", flags.losses.second_repository, "The same, for the second one")
       .flag("--accept-data-loss", flags.accept_data_loss, "Go on even if saved writes may be lost")
       .run([&flags] { return recover_etcd(flags); });
 }

@@ -13,6 +13,7 @@
 #include "node/watches/self_check.h"
 #include "runtime/background_log.h"
 #include "runtime/fault.h"
+#include "runtime/heap.h"
 #include "runtime/ownership.h"
 #include "runtime/promise.h"
 #include "runtime/task.h"
@@ -67,6 +68,7 @@ Result<> serve(const ShardChoice& choice) {
   if (config.uses_tls()) config.loaded_tls = TRY(TlsContext::load(config.tls));
   TRY(keep_owners_unless_hung(config));
   raise_descriptor_limit();
+  keep_heaps_small();
   report_in_background();
 
   report_info("node.starting", "{} of shard {}, Tideline {}, pid {}", config.name, config.shard,

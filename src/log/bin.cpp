@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/ids.h"
+#include "runtime/device.h"
 
 namespace tideline {
 namespace {
@@ -16,20 +17,22 @@ bool Bin::holds(std::string_view name) {
 }
 
 Result<> Bin::discard(const Path& file) {
-  if (const std::lock_guard lock(mutex_); std::ranges::count(items_, file, &Item::path) != 0) return {};
+  if (const MutexLock lock(mutex_); std::ranges::count(items_, file, &Item::path) != 0) return {};
   const auto opened = File::open(file);
   if (!opened) return opened.error().code == ErrorCode::kNotFound ? Result<>() : fail(opened.error());
+  in_memory_ = opened->device().in_memory();
   const Item item{folder_ / (random_hex(kNameDigits / 2) + std::string(kSuffix)), TRY(opened->size())};
   if (!rename_file(file, item.path)) return remove_file(file);  // A full disk may have no room for a name.
   renames_unsynced_ = true;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   items_.push_back(item);
   bytes_ += item.size;
   return {};
 }
 
 Result<> Bin::empty(std::uint64_t bytes) {
-  for (std::unique_lock lock(mutex_); bytes > 0 && !items_.empty(); lock.lock()) {
+  MutexLock lock(mutex_);
+  for (; bytes > 0 && !items_.empty(); lock.lock()) {
     const std::uint64_t slice = std::min(bytes, items_.front().size);
     items_.front().size -= slice;
     const Item item = items_.front();
@@ -52,7 +55,7 @@ std::optional<Path> Bin::take_within(std::uint64_t most_bytes) {
 
 // The oldest is left, since empty() may be shortening it.
 std::optional<Path> Bin::take_best(const std::function<std::uint64_t(std::uint64_t)>& merit) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (items_.size() < 2) return std::nullopt;
   const auto found = std::ranges::max_element(items_.begin() + 1, items_.end(), {},
                                               [&](const Item& item) { return merit(item.size); });
@@ -81,7 +84,7 @@ Result<> Bin::shorten(const Item& item) {
 }
 
 std::uint64_t Bin::bytes() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return bytes_;
 }
 

@@ -28,6 +28,8 @@ class Bin {
   // The same for the largest file of at most this size.
   [[nodiscard]] std::optional<Path> take_within(std::uint64_t most_bytes);
   [[nodiscard]] std::uint64_t bytes() const;
+  // Whether its files take memory, and no disk.
+  [[nodiscard]] bool in_memory() const { return in_memory_; }
 
  private:
   struct Item {
@@ -43,9 +45,10 @@ class Bin {
   const Path folder_;
   Mutex sync_mutex_;
   std::atomic<bool> renames_unsynced_ = false;
-  mutable Mutex mutex_;  // Guards the next two.
-  std::deque<Item> items_;
-  std::uint64_t bytes_ = 0;
+  std::atomic<bool> in_memory_ = false;
+  mutable Mutex mutex_;
+  std::deque<Item> items_ GUARDED_BY(mutex_);
+  std::uint64_t bytes_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace tideline

@@ -31,6 +31,7 @@ inline constexpr const char* kTemporary = "temporary";
 inline constexpr const char* kRestoreScratch = "replay";
 inline constexpr const char* kDiscarded = "discarded";
 inline constexpr const char* kGivenNumbers = "given-numbers";
+inline constexpr const char* kFilledFrom = "filled-from";
 inline constexpr const char* kDamagedPages = "damaged-pages";
 inline constexpr const char* kRollback = "rollback";
 inline constexpr const char* kRewindList = "rewind-pages";
@@ -42,6 +43,7 @@ inline constexpr const char* kHome = "home";
 inline constexpr const char* kMembersNeed = "members-need";
 inline constexpr const char* kArchiveBegun = "archive-begun";
 inline constexpr const char* kRepositoryTally = "repository-tally";
+inline constexpr const char* kRepositoryPlace = "repository-place";
 
 // Each of these may be the mount point of a disk of its own.
 inline constexpr std::array kVolumes = {kLog, kPages};
@@ -62,8 +64,9 @@ inline constexpr std::array kFoldersOpenedInPlace = {kLog, kPages, kPatches, kTe
 
 // What tells of the state that a restore replaces, besides the control file, the pages and the log.
 inline constexpr std::array kRemovedByRestore = {
-    kRestoreScratch, kPatches,      kTemporary, kArchiveBegun, kMembersNeed, kRepositoryTally, kShardSettings,
-    kShardRecord,    kDamagedPages, kHome,      kNotice,       kRollback,    kRewindList};
+    kRestoreScratch,  kPatches,       kTemporary,   kArchiveBegun, kMembersNeed, kRepositoryTally,
+    kRepositoryPlace, kShardSettings, kShardRecord, kDamagedPages, kHome,        kNotice,
+    kRollback,        kRewindList};
 
 // What a new file system has in its top folder.
 [[nodiscard]] constexpr bool belongs_to_disk(std::string_view name) { return name == "lost+found"; }

@@ -18,6 +18,8 @@ constexpr Duration kBusyTick = 50ms;
 constexpr Duration kIdleTick = 500ms;
 constexpr Duration kBinTick = 20ms;
 constexpr std::uint64_t kBinSliceBytes = 4 * kMiB;
+constexpr std::uint64_t kBinSliceBytesInMemory = 16 * kMiB;
+constexpr std::uint64_t kLeastReusableBytes = 64 * kMiB;
 constexpr Duration kBinPatience = 10min;
 constexpr Duration kLull = 3s;
 // Larger segments mean a fast log, where writing every byte twice costs more than it saves.
@@ -195,6 +197,9 @@ Result<> LogKeeper::empty_bin(Space space) {
   if (space.free_bytes < 4 * space.reserve_bytes) return bin.empty(bin.bytes());
   const std::uint64_t held = bin.bytes();
   if (held == 0) return {};
+  // Freeing memory holds nobody up, and programs need it too. So only what the log may soon reuse stays.
+  if (const std::uint64_t reusable = peak_bytes_ + kLeastReusableBytes; bin.in_memory() && held > reusable)
+    return bin.empty(kBinSliceBytesInMemory);
   const bool patient = now() < busy_at_ + kLull && held <= slack_bytes(space);
   const Duration trickle = kBinPatience / static_cast<std::int64_t>(held / kBinSliceBytes + 1);
   if (now() < bin_emptied_at_ + (patient ? std::max(trickle, kBinTick) : kBinTick)) return {};

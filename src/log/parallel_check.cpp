@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "runtime/fault.h"
-#include "runtime/spare_task.h"
+#include "runtime/task.h"
 
 namespace tideline {
 namespace {
@@ -36,8 +36,10 @@ std::size_t intact_prefix_in_parallel(ByteView bytes, Lsn start, const History& 
   for (std::size_t part = 0; part + 1 < threads; ++part)
     starts[part + 1] = starts[part] + whole_prefix(bytes.substr(starts[part], bytes.size() / threads));
   std::vector<std::size_t> reached(threads);
-  run_with_spare_tasks("log-check", threads,
-                       [&](std::size_t part) { reached[part] = check(starts[part], starts[part + 1]); });
+  (void)parallel_for("log-check", threads, threads, [&](std::size_t part) -> Result<> {
+    reached[part] = check(starts[part], starts[part + 1]);
+    return {};
+  });
   std::size_t last = 0;
   while (last + 1 < threads && reached[last] == starts[last + 1]) ++last;
   return reached[last];

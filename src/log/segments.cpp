@@ -12,7 +12,7 @@
 #include "runtime/bad_sectors.h"
 #include "runtime/device.h"
 #include "runtime/fault.h"
-#include "runtime/spare_task.h"
+#include "runtime/task.h"
 
 namespace tideline {
 namespace {
@@ -290,16 +290,13 @@ Result<> Segments::extend(Lsn until, std::uint64_t size, bool write_zeros, std::
     }
     TRY(bin_.discard(*spare));
   }
-  std::vector<Result<File>> files(at_once);
-  run_with_spare_tasks("log-keeper", at_once, [&](std::size_t index) {
-    files[index] = make_file(folder_ / kUnfinishedNames.at(index), size, write_zeros);
+  std::vector<File> files(at_once);
+  Result<> added = parallel_for("log-keeper", at_once, at_once, [&](std::size_t index) -> Result<> {
+    files[index] = TRY(make_file(folder_ / kUnfinishedNames.at(index), size, write_zeros));
+    return {};
   });
-  Result<> added;
-  for (const Result<File>& file : files) {
-    if (!file) added = fail(file.error());
-  }
   for (std::size_t index = 0; index < at_once; ++index) {
-    if (added) added = join_chain(*files[index], size);
+    if (added) added = join_chain(files[index], size);
     if (!added) (void)remove_file(folder_ / kUnfinishedNames.at(index));
   }
   return added;

@@ -82,7 +82,7 @@ std::map<std::string, Route> Router::plan(std::vector<Place> places,
     if (close) may_relay_from_.try_emplace(place.name, at);
     const auto from = may_relay_from_.find(place.name);
     if (!close && from != may_relay_from_.end() && stripe_bytes_ > 0) from->second = at + kRelayProbation;
-    place.may_relay = close && at >= from->second && place.name != archiver_;
+    place.may_relay = close && at >= from->second && std::ranges::count(spared_, place.name) == 0;
     if (place.awaited && standby->flushed > reading.flushed)
       reading = {written, standby->flushed, place.round_trip};
   }
@@ -98,9 +98,9 @@ std::map<std::string, Route> Router::plan(std::vector<Place> places,
   return routes_;
 }
 
-void Router::set_archiver(std::string name) {
+void Router::spare(std::vector<std::string> names) {
   const std::lock_guard lock(mutex_);
-  archiver_ = std::move(name);
+  spared_ = std::move(names);
 }
 
 void Router::describe(StandbyProgress& standby) const {

@@ -59,7 +59,7 @@ class Router {
   // What `progress` says of `places` is filled in here.
   std::map<std::string, Route> plan(std::vector<Place> places, std::span<const StandbyProgress> progress,
                                     Lsn written);
-  void set_archiver(std::string name);
+  void spare(std::vector<std::string> names);
   // Adds what the last plan says of the standby.
   void describe(StandbyProgress& standby) const;
 
@@ -67,7 +67,7 @@ class Router {
   const SenderOptions& options_;
 
   mutable Mutex mutex_;  // Guards all below.
-  std::string archiver_;
+  std::vector<std::string> spared_;
   LinkGauge links_;
   std::uint64_t stripe_bytes_ = 0;  // While it is a mesh.
   std::map<std::string, Instant> may_relay_from_;

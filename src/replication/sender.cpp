@@ -118,7 +118,7 @@ class Sender final : public LogSender, LogObserver {
     archived_ = archived;
     retention_floor_ = retention_floor;
   }
-  void set_archiver(std::string name) override { router_.set_archiver(std::move(name)); }
+  void spare_from_relaying(std::vector<std::string> names) override { router_.spare(std::move(names)); }
   void set_needs(std::map<std::string, Lsn> needs) override {
     const std::lock_guard lock(needs_mutex_);
     needs_ = std::move(needs);

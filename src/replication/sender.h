@@ -60,8 +60,8 @@ class LogSender {
 
   // For the standbys' retention: the archive's end, and the oldest log that anyone in the shard needs.
   virtual void announce(Lsn archived, Lsn retention_floor) = 0;
-  // Who uploads the archive. It is asked to pass no log on, if the others can.
-  virtual void set_archiver(std::string name) = 0;
+  // These pass no share on in a mesh, since commits would wait for their busy or long links.
+  virtual void spare_from_relaying(std::vector<std::string> names) = 0;
   // The oldest log that each member, and under the empty name the archive, still needs.
   virtual void set_needs(std::map<std::string, Lsn> needs) = 0;
   // Every standby that has streamed from this sender.

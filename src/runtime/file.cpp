@@ -142,6 +142,7 @@ Urgency File::urgency_of(std::size_t bytes) const {
   constexpr std::size_t kSmallBytes = 64 * kKiB;
   const LightStrand* const light = Strand::current().light();
   const bool awaited = !direct_ || bytes <= kSmallBytes || (light != nullptr && !light->aside());
+  if (awaited && urgency_ == Urgency::kUpkeep) return urgency_;
   return std::min({urgency_, task_local<DiskUse>().urgency, awaited ? Urgency::kMiss : Urgency::kBulk});
 }
 

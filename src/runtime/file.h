@@ -31,7 +31,7 @@ enum class Urgency : std::uint8_t {
   kMiss,        // A client waits for it. So counts whatever is small, and all that a short request does.
   kCatchingUp,  // Must outrun the log, however busy the disk.
   kBulk,
-  kUpkeep,  // Other syncs, and taking or freeing space. They are only watched.
+  kUpkeep,  // Only watched: other syncs, taking or freeing space, and small transfers of such a file.
 };
 
 // Makes the transfers of this task at least so urgent, until the next call.

@@ -203,6 +203,8 @@ void run_aside(const std::function<void()>& work) {
   light->step_back();
 }
 
+// It waits for no thread, since the sessions that wait for this work may hold all that there can be. So no
+// task may wait for one with a higher index.
 Result<> parallel_for(const std::string& name, std::size_t threads, std::size_t count,
                       const std::function<Result<>(std::size_t)>& task) {
   std::atomic<std::size_t> next = 0;
@@ -214,7 +216,11 @@ Result<> parallel_for(const std::string& name, std::size_t threads, std::size_t 
     }
   };
   std::vector<Task> helpers;
-  for (std::size_t i = 1; i < std::min(threads, count); ++i) helpers.push_back(start_task(name, work));
+  while (helpers.size() + 1 < std::min(threads, count)) {
+    std::optional<Task> helper = start_spare_task(name, work);
+    if (!helper) break;
+    helpers.push_back(*std::move(helper));
+  }
   work({});
   helpers.clear();
   return outcome;

@@ -85,7 +85,8 @@ std::optional<double> Flow::judge_one(const Consumer& consumer, Account& account
 
   const double pace = std::max(log_.speed(at_, allowed / 2), account.track.speed(at_, allowed / 2));
   const bool hopeless = excess(consumer) > pace * to_seconds(allowed * kHopeless);
-  account.excused = !consumer.sound || hopeless || (account.spell && (account.excused || !rate));
+  account.excused =
+      !consumer.sound || !consumer.may_lead || hopeless || (account.spell && (account.excused || !rate));
   if (account.excused || !rate) return std::nullopt;
   // One that would cost the clients more than half of their rate is too slow to wait for. If it had only
   // stalled, its smoothed speed takes a while to show that.
@@ -108,8 +109,7 @@ std::optional<FlowLimit> Flow::judge(Instant at, Lsn saved, std::span<const Cons
     Account& account = accounts_[{consumer.kind, consumer.node}];
     account.track.note(at, consumer.position, memory);
     obey(consumer, judge_one(consumer, account));
-    if (consumer.kind == Consumer::Kind::kReplay && consumer.may_lead && !account.excused)
-      standbys.push_back(&consumer);
+    if (consumer.kind == Consumer::Kind::kReplay && !account.excused) standbys.push_back(&consumer);
   }
   std::ranges::stable_sort(standbys, std::greater(), &Consumer::position);
   const auto keep_close = [&](std::size_t rank, std::size_t of_at_least, Duration allowed,

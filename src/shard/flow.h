@@ -22,7 +22,7 @@ struct Consumer {
   std::uint64_t usual_bytes =
       0;  // It may be this far behind at any rate, so holding writes back would not help.
   bool sound = true;
-  bool may_lead = true;  // Of a standby.
+  bool may_lead = true;  // Of a standby. No failover waits for one that may not, so no write does either.
 };
 
 struct FlowLimit {

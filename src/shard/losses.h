@@ -12,6 +12,7 @@ struct Losses {
   Names members;
   bool repository = false;
   bool may_return = false;  // The members are only removed, so their machines may start again as they were.
+  bool second_repository = false;
 };
 
 [[nodiscard]] Names unheard_members(const ShardRecord& record, Reports reports);

@@ -86,11 +86,12 @@ def test_a_repository_moves_to_another_place_and_key(folder, machines, new_shard
     settings.write_text(text)
     for node in reversed(NODES):
         machines.restart_with_new_settings(node)
+    assert "second_repo" in machines.refusal("backup", "init")
+    shutil.rmtree(folder / "repo")
     machines.run("backup", "init")
     machines.run("backup", "create")
     machines.sql("INSERT INTO t (memo) VALUES ('second')")
     machines.await_archive()
-    shutil.rmtree(folder / "repo")
     copy = new_shard().up("--from-repo", place, standbys=0, settings=[f"repo_key_file={key}"])
     assert copy.sql("SELECT memo FROM t ORDER BY id") == [("first",), ("second",)]
 
@@ -137,6 +138,8 @@ def test_every_health_check_and_metric_of_the_manual_exists(machines):
     machines.sql("CREATE SUBSCRIPTION s CONNECTION 'host=/nonexistent' PUBLICATION p WITH (connect = false)")
     machines.run("switchover", "--to", "n2")
     documented = set(re.findall(r"`(tideline_\w+)`", (ROOT / "docs/monitoring.md").read_text()))
+    # Only a follower has these, so test_following.py looks for them.
+    documented = {name for name in documented if not name.startswith("tideline_follow_")}
     eventually(
         f"n2 exports {documented}",
         lambda: documented <= set(re.findall(r"(?m)^tideline_\w+", machines.get("n2", "/metrics"))),

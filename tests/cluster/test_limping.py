@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from harness import Payments, connect, eventually, position, repeating
+from harness import STEADY, Payments, connect, eventually, position, repeating
 from prometheus import Prometheus
 
 
@@ -139,6 +139,23 @@ def test_a_barred_node_neither_leads_nor_saves_writes(new_shard):
     assert "n2" not in shard.status()["sync_set"]
     shard.run("node", "unbar", "n2")
     assert shard.json("switchover", "--to", "n2")["primary"] == "n2"
+
+
+@pytest.mark.parametrize("machines", [[STEADY]], indirect=True)
+def test_a_barred_node_neither_archives_nor_takes_backups(machines, folder):
+    def archiver():
+        return machines.node("n1").get("archiver")
+
+    far = eventually("a standby archives", lambda: {archiver()} & {"n2", "n3"}).pop()
+    machines.run("node", "bar", far)
+    machines.await_sync_set(*({"n2", "n3"} - {far}))
+    eventually("another archives", lambda: archiver() not in (None, far))
+    machines.run("backup", "create")
+
+    def runners():
+        return [log.name for log in folder.glob("ledger-*-serve.*") if "backup.started" in log.read_text()]
+
+    assert far not in str(eventually("a node has reported the backup", runners))
 
 
 def test_past_a_limit_the_archive_alone_holds_an_absent_standbys_log(new_shard):

@@ -161,7 +161,7 @@ def test_a_returning_node_saves_writes_once_a_third_witness_knows(folder, machin
 
 
 def pay_past_a_frozen_n1(machines):
-    machines.processes["n1", "serve"].send_signal(signal.SIGSTOP)
+    freeze(machines.processes["n1", "serve"])
     frozen_at = time.monotonic()
     machines.processes["n1", "serve-etcd"].kill()
     machines.sql("INSERT INTO payments VALUES (1, 5)", node=machines.primary(other_than="n1"))

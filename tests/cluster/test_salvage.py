@@ -133,3 +133,38 @@ def test_a_truncation_loses_unlinked_rows_too_and_those_whose_key_is_taken(new_s
     assert [table["keys_in_use"] for table in found] == [1, 0, 0]
     shard.sql("UPDATE accounts SET id = 3;" + "".join(table["put_back"] for table in found))
     assert shard.sql("SELECT t FROM accounts ORDER BY id") == [("a",), ("b",), ("new",)]
+
+
+@pytest.mark.parametrize("window", ["1h", "0s"])
+def test_a_deleted_row_is_found_though_its_key_was_inserted_again(new_shard, tmp_path, window):
+    shard = new_shard("shard").up(standbys=0, settings=[f"history_window={window}"])
+    eventually("the window opens", lambda: window == "0s" or shard.status()["history"])
+    shard.sql("""CREATE TABLE accounts (id int PRIMARY KEY, t text) PARTITION BY RANGE (id);
+        CREATE TABLE early PARTITION OF accounts FOR VALUES FROM (0) TO (10);
+        CREATE TABLE cards (id int PRIMARY KEY, account int REFERENCES accounts ON DELETE CASCADE);
+        CREATE TABLE notes (id int PRIMARY KEY, account int REFERENCES accounts ON DELETE SET NULL);
+        INSERT INTO accounts VALUES (1, 'taken'), (2, 'typed in again'), (3, 'updated'), (4, 'left alone');
+        INSERT INTO cards SELECT id, id FROM accounts; INSERT INTO notes VALUES (2, 2)""")
+    shard.run("backup", "create")
+    shard.run("restore-point", "before")
+    shard.sql("DELETE FROM accounts WHERE id <= 2; DELETE FROM cards")
+    shard.sql("""INSERT INTO accounts VALUES (1, 'new'), (2, 'typed in again');
+        UPDATE accounts SET t = 'other' WHERE id = 3""")
+
+    found = shard.json(
+        "salvage", "accounts", "--to-name", "before", "--work-dir", tmp_path, "--port", free_ports()
+    )["tables"]
+    expected = {"accounts": [1], "back_accounts": [2], "cards": [1, 2], "unlinked_notes": [2]}
+    if window == "0s":
+        expected |= {"doubtful_accounts": [3], "doubtful_cards": [3]}
+    assert {
+        name.removeprefix("salvaged."): [key for (key,) in shard.sql(f"SELECT id FROM {name} ORDER BY id")]
+        for name in (table["stored_in"] for table in found)
+    } == expected
+    assert found[0]["keys_in_use"] == 1
+    shard.sql("UPDATE accounts SET id = 5 WHERE id = 1;" + "".join(table["put_back"] for table in found))
+    assert shard.sql("SELECT t FROM accounts a JOIN cards ON account = a.id ORDER BY 1") == [
+        ("taken",),
+        ("typed in again",),
+    ]
+    assert shard.sql("TABLE notes") == [(2, 2)]

@@ -6,6 +6,7 @@ import shutil
 import pytest
 import s3_stand_in
 from harness import Payments, Shard, eventually, position, tideline
+from test_losses import empty_etcd
 
 SMALL_LOG = ["redo_distance=1MiB", "redo_time=200ms", "archive_interval=100ms"]
 COUNT = "SELECT count(*) FROM payments"
@@ -113,7 +114,7 @@ def test_nodes_delete_log_that_one_holds_and_the_other_gets_it_later(new_shard, 
         eventually("expiry goes on", lambda: shard.json("backup", "expire", "--keep", 1)["removed"])
 
 
-def test_a_forced_failover_takes_what_only_the_second_has(new_shard, folder):
+def lose_a_payment_but_for_the_second(new_shard, folder):
     shard = new_shard().up(settings=[f"second_repo={folder / 'far'}"])
     shard.sql(Payments.TABLE)
     shard.await_replay()
@@ -131,9 +132,29 @@ def test_a_forced_failover_takes_what_only_the_second_has(new_shard, folder):
     (folder / "unmounted").rename(shard.dir / "repo")
     shard.run("cluster", "start", behind)
     shard.await_state(behind, "catching_up")
-    shard.run("failover", "--accept-data-loss")
+    return shard, behind, others
+
+
+@pytest.mark.parametrize("second_returns", [True, False])
+def test_a_forced_failover_takes_what_only_the_second_has(new_shard, folder, second_returns):
+    shard, behind, others = lose_a_payment_but_for_the_second(new_shard, folder)
+    (folder / "far").rename(folder / "unmounted")
+    refused = shard.run("failover", "--accept-data-loss", check=False)
+    assert refused.returncode != 0
+    assert "pass --without-second-repository" in refused.stderr
+    if second_returns:
+        (folder / "unmounted").rename(folder / "far")
+    shard.run("failover", "--accept-data-loss", *([] if second_returns else ["--without-second-repository"]))
     for name in others:
         shard.run("node", "remove", name)
+    assert shard.primary() == behind
+    assert shard.sql(COUNT) == [(int(second_returns),)]
+
+
+def test_recovering_etcd_takes_what_only_the_second_has(new_shard, folder):
+    shard, behind, others = lose_a_payment_but_for_the_second(new_shard, folder)
+    empty_etcd(shard)
+    shard.run("recover-etcd", "--without", min(others), "--without", max(others), "--accept-data-loss")
     assert shard.primary() == behind
     assert shard.sql(COUNT) == [(1,)]
 

@@ -5,6 +5,7 @@
 #include "log/fixture.h"
 #include "log/keeper.h"
 #include "log/kept/files.h"
+#include "runtime/device.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -234,6 +235,26 @@ TEST(Space, RetiredFilesAreFreedUnderLoadOnceTheDiskIsShort) {
     node.write_random(16 * kKiB, random);
     return !holds_retired_files(folder);
   }));
+}
+
+TEST(Space, RetiredFilesInMemoryAreFreedUnderLoad) {
+  const auto memory = File::open("/dev/shm");
+  if (!memory || !memory->device().in_memory()) GTEST_SKIP() << "/dev/shm is no tmpfs";
+  LogNode node;
+  node.close();
+  const Path folder = memory->path() / node.dir.path().filename();
+  must(make_directories(folder / "log"));
+  node.control = must(Control::open(folder));
+  const File retired = must(File::open(folder / "log/0123456789abcdef.retired", {.create = true}));
+  must(retired.truncate(512 * kMiB));
+  node.log = must(Log::open(*node.control, node.options));
+  std::mt19937_64 random(8);
+  EXPECT_TRUE(eventually([&] {
+    node.write_random(16 * kKiB, random);
+    return must(retired.size()) <= 384 * kMiB || !holds_retired_files(folder / "log");
+  }));
+  node.close();
+  must(remove_tree(folder));
 }
 
 TEST(Space, ALogThatStartsAnewReusesItsOldSegments) {

@@ -54,6 +54,21 @@ TEST_F(Rota, ThePrimaryArchivesOnlyWhileNoStandbyCan) {
   EXPECT_THAT(holders, ElementsAre("d", "p", "c")) << "one that fell behind may do so again";
 }
 
+TEST_F(Rota, ALastResortArchivesOnlyWhileNobodyElseCan) {
+  standbys = {{"near", 17}, {"far", 0}};
+  pass(1s);
+  standbys[1].last_resort = true;
+  pass(1min);
+  EXPECT_THAT(std::exchange(holders, {}), ElementsAre("far", "near"));
+  pass(1min, [](const std::string& name) { return name != "near"; });
+  EXPECT_THAT(holders, testing::Not(testing::Contains("far")));
+  pass(1h, [](const std::string& name) { return name == "far"; });
+  EXPECT_EQ(rota.holder(), "far");
+  EXPECT_EQ(delay, Duration());
+  pass(1h);
+  EXPECT_EQ(rota.holder(), "near");
+}
+
 TEST_F(Rota, OneThatStallsIsRelievedWithinSeconds) {
   pass(1s);
   pass(5s, [](const std::string& name) { return name != "d"; });

@@ -73,7 +73,7 @@ struct Mesh : testing::Test {
 
   void start(Duration patience) {
     primary.sender->count({"a", "b"});
-    primary.sender->set_archiver("d");
+    primary.sender->spare_from_relaying({"d"});
     for (const char* name : {"a", "b", "c", "d"}) members.try_emplace(name, name);
     for (auto& [name, member] : members) follow(member, patience);
     ASSERT_TRUE(eventually([&] { return feeds() == std::vector<std::size_t>{3, 3, 3, 0}; }));
@@ -168,7 +168,7 @@ TEST_F(Mesh, MembersMayComeAndGoAndChangeRolesAtAnyMoment) {
   for (int round = 0; round < 40; ++round) {
     Member& chosen = members.at(names[random() % 4]);
     primary.sender->count({names[random() % 4], names[random() % 4]});
-    primary.sender->set_archiver(names[random() % 4]);
+    primary.sender->spare_from_relaying({names[random() % 4]});
     chosen.wire.stuck = random() % 4 == 0;
     if (random() % 4 == 0) follow(chosen, 20ms);
     primary.write_random(random() % (256 * kKiB), random);

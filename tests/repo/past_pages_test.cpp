@@ -26,10 +26,11 @@ class RunShard : public Shard {
  public:
   explicit RunShard(RepositoryOptions given = {}) : Shard(std::move(given)) { make_runs(); }
 
-  void make_runs() {
+  void make_runs(std::shared_ptr<Leftover> leftover = nullptr, const ArchiveOptions& with = kShortRuns) {
     archiver.reset();
-    archiver = Archiver::start(repository, *primary->log, kShortRuns, Archiver::IfAbsent::kWait, nullptr,
-                               start_making_runs(repository, primary->log->history(), kShortRuns));
+    archiver =
+        Archiver::start(repository, *primary->log, kShortRuns, Archiver::IfAbsent::kWait, nullptr,
+                        start_making_runs(repository, primary->log->history(), with, std::move(leftover)));
   }
 
   // Edits, large values and bare clears, on any pages. Gives the end, once it is archived.
@@ -116,7 +117,7 @@ Bytes by_fill(PastPages& past, std::size_t* given_late = nullptr) {
     given_early = given;
     return {};
   };
-  must(past.fill({[](PageId) { return true; }, take, on_trees_done, 2}, {}));
+  must(past.fill({[](PageId) { return true; }, take, on_trees_done, 2, true}, {}));
   EXPECT_EQ(given, past.page_count());
   if (given_late != nullptr) *given_late = given - given_early;
   return all.substr(0, kPages * kPageBytes);
@@ -129,6 +130,7 @@ void expect_as_restored(const RunShard& shard, const RestoreTarget& target,
   const auto past = shard.past(plan, memory_bytes);
   EXPECT_TRUE(must(by_reads(*past)) == restored) << plan.target.to_string();
   EXPECT_TRUE(by_fill(*past) == restored) << plan.target.to_string();
+  EXPECT_TRUE(must(by_reads(*past)) == restored) << "with the fill's changes, " << plan.target.to_string();
 }
 
 TEST(PastPages, AreThoseOfAPlainRestoreAtAnyTarget) {
@@ -212,6 +214,66 @@ TEST(PastPages, OpeningReadsFewRunsAndOnlyTheLastLog) {
   must(cover.open({}));
   EXPECT_GT(shard.runs(kShortRuns.run_bytes).size(), 18U);
   EXPECT_LE(cover.runs().size(), 7U);
+}
+
+TEST(RunMaker, MakesNewRunsWhileMissedOnesAndMergesGiveWay) {
+  constexpr std::uint64_t kLength = kShortRuns.run_bytes;
+  std::atomic<bool> crowded = true;
+  std::atomic<bool> asked = false;
+  RunShard shard;
+  shard.archiver.reset();
+  shard.start_archiver();
+  const Lsn missed = shard.work(60);
+  shard.make_runs(std::make_shared<Leftover>(1e12, [&] {
+    asked = true;
+    crowded.wait(true);
+    return Crowding();
+  }));
+  const Lsn end = shard.work(80);
+  const std::size_t fresh = end.offset() / kLength - (missed.offset() + kLength - 1) / kLength;
+  EXPECT_GE(fresh, 2 * kShortRuns.runs_merged);
+  EXPECT_TRUE(eventually([&] { return asked && shard.runs(kLength).size() == fresh; }));
+  for (const RunName& run : shard.runs(kLength)) EXPECT_GE(run.stretch.from, missed);
+  EXPECT_TRUE(shard.runs(3 * kLength).empty());
+
+  crowded = false;
+  crowded.notify_all();
+  shard.settle();
+}
+
+TEST(RunMaker, LeavesTheLastRoomAloneAndCatchesUpLater) {
+  RunShard shard;
+  shard.archiver.reset();
+  std::atomic<int> refusals = 0;
+  const ArmedFault refused("runs.no_room", [&]() -> Result<> {
+    ++refusals;
+    return {};
+  });
+  ArchiveOptions tight = kShortRuns;
+  tight.room_for_runs = must(disk_space(shard.root())).total_bytes;
+  shard.make_runs(nullptr, tight);
+  shard.work(30);
+  EXPECT_TRUE(eventually([&] { return refusals > 3; }));
+  EXPECT_FALSE(path_exists(shard.root() / kRunsFolder));
+  shard.make_runs();
+  shard.settle();
+}
+
+TEST(RunMaker, PacesItsMerges) {
+  std::atomic<bool> asked = false;
+  RunShard shard;
+  const Lsn end = shard.work(20);
+  shard.settle();
+  Runs runs;
+  for (const RunName& name : shard.runs(kShortRuns.run_bytes))
+    runs.push_back(std::make_shared<repo::Run>(must(repo::Run::load(*shard.repository, name, {}))));
+  Leftover leftover(1e12, [&] {
+    asked = true;
+    return Crowding();
+  });
+  repo::Run merged{shard.repository.get(), {{Lsn(), end}}};
+  must(merge_runs(runs, merged, {}, &leftover));
+  EXPECT_TRUE(asked);
 }
 
 TEST(PastPages, ManyRunsOfTheirOwnAreMergedOnDisk) {

@@ -5,6 +5,7 @@
 #include "repo/minio.h"
 #include "repo/restore/verify.h"
 #include "repo/upkeep/expire.h"
+#include "runtime/device.h"
 #include "runtime/mounts.h"
 #include "runtime/task.h"
 
@@ -220,6 +221,21 @@ TEST(FolderStore, KnowsTheMountsOfNfsThatRememberAbsence) {
   for (const char* device : {"0:50", "0:54"}) EXPECT_TRUE(remembers_absence(kMounts, device)) << device;
   for (const char* device : {"8:1", "0:51", "0:52", "0:53", "0:5"})
     EXPECT_FALSE(remembers_absence(kMounts, device)) << device;
+}
+
+TEST(FolderStore, SmallObjectsPassForMissesOnlyWhereAClientWaits) {
+  const ScratchDir dir;
+  const auto store = must(Store::open({.url = dir.path()}));
+  must(store->create({}));
+  const std::uint64_t before = device_load(dir.path()).operations;
+  Blob read;
+  must(store->put("small", Blob("contents"), {}));
+  must(store->get("small", read, {}));
+  EXPECT_EQ(device_load(dir.path()).operations, before);
+
+  must(must(Store::open({.url = dir.path(), .read_urgency = Urgency::kMiss}))->get("small", read, {}));
+  const bool direct = must(File::open(dir.path() / "small", {.direct = true})).direct();
+  EXPECT_EQ(device_load(dir.path()).operations > before, direct);
 }
 
 TEST(Store, RefusesBadAddresses) {

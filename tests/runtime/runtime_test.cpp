@@ -24,6 +24,21 @@ TEST(Backoff, DoublesUpToItsLimitUntilItIsReset) {
   EXPECT_EQ(pause.next(), 4ms);
 }
 
+TEST(ParallelFor, WaitsForNoThread) {
+  constexpr int kMostRefusals = 10;
+  int tries = 0;
+  const ArmedFault no_thread("task.start", [&] {
+    return ++tries > kMostRefusals ? Result<>() : fail(ErrorCode::kUnavailable, "no thread");
+  });
+  std::atomic<std::size_t> sum = 0;
+  must(parallel_for("test", 4, 10, [&](std::size_t index) -> Result<> {
+    sum += index;
+    return {};
+  }));
+  EXPECT_EQ(sum, 45U);
+  EXPECT_LT(tries, kMostRefusals);
+}
+
 TEST(Latch, ExcludesWritersFromEverybody) {
   Latch latch;
   std::uint64_t left = 0;

@@ -81,6 +81,12 @@ TEST_F(Flowing, ABarredStandbyIsNoSuccessor) {
   expect_held_to(first_, 1);
 }
 
+TEST_F(Flowing, ABarredStandbyHoldsNothingBack) {
+  second_.speed = 250 * kMB;
+  second_.consumer.may_lead = false;
+  EXPECT_EQ(run(60s).slowest, offered_);
+}
+
 class FlowingToFour : public Flowing {
  protected:
   FlowingToFour() {

@@ -7,6 +7,7 @@ namespace tideline::simulation {
 namespace {
 
 constexpr Duration kPatience = 60s;
+constexpr PageSource::Digest kTornPage{Lsn(), 1};
 
 Result<std::vector<PageSource::Digest>> read_pages(const Path& data_dir) {
   const auto control = TRY(Control::open(data_dir));
@@ -19,7 +20,8 @@ Result<std::vector<PageSource::Digest>> read_pages(const Path& data_dir) {
     for (std::uint64_t i = 0; i < kBatchPages; ++i)
       pages.push_back({PageId{digests.size() + i}, buffer.data() + i * kPageBytes});
     TRY(files->read_as_stored(pages));
-    for (const PageBuffer& each : pages) digests.push_back(PageSource::Digest::of(each.page));
+    for (const PageBuffer& each : pages)
+      digests.push_back(page_is_intact(each.id, each.page) ? PageSource::Digest::of(each.page) : kTornPage);
   }
   return digests;
 }
@@ -34,7 +36,8 @@ std::vector<PageSource::Digest> pages_of(Host& host) {
   return must("reading pages", read.get());
 }
 
-// A crash between a hole and its version leaves zeros, which only replay mends.
+// A crash between a hole and its version leaves zeros, and one in a write tears the page. Only replay mends
+// those.
 std::vector<PageSource::Digest> pages_after_replay(Host& host) {
   host.down_until = {};
   if (!eventually(kRecoveryTime, [&] { return host.serves(); }))
@@ -89,7 +92,8 @@ void TwinRestore::compare(Shard& shard, const repo::RestoreTarget& target, const
         filled[page] == (page < pages_.size() ? pages_[page] : blank_page()))
       continue;
     if (replayed.empty()) replayed = pages_after_replay(twin);
-    if (filled[page] != blank_page() || page >= replayed.size() || replayed[page].position <= position)
+    const bool cut_short = filled[page] == blank_page() || filled[page] == kTornPage;
+    if (!cut_short || page >= replayed.size() || replayed[page].position <= position)
       broken("wrong restore", "{} has another page {} on demand", what, page);
   }
 }

@@ -3,7 +3,9 @@
 import contextlib
 import datetime
 import math
+import os
 import random
+import select
 import shutil
 import signal
 import threading
@@ -34,6 +36,7 @@ class Restorer:
         self.copy = Shard(["--dir", str(folder)], shard.recorder, shard.patience)
         self.repository = shard.require("status", "--json").json()["repo"]
         self.watchdog = Watchdog()
+        self.on_demand: random.Random | None = None  # If set, it draws which restores are on demand.
 
     def at_position(self, offset: int) -> Target:
         samples = [(position(sample["saved_lsn"]), sample) for sample in self.observer.samples]
@@ -42,14 +45,20 @@ class Restorer:
         between = (max(earliest, default=-math.inf), min(latest, default=math.inf))
         return Target(["--to-lsn", lsn_text(offset)], between, offset)
 
-    def restore(self, target: Target, backup: str | None, crash: dict[str, str] | None = None) -> None:
+    def restore(
+        self, target: Target, backup: str | None, crash: dict[str, str] | None = None, repository: str = ""
+    ) -> None:
         """With `crash`, a first attempt runs in that environment."""
-        flags = [*target.flags, *(["--backup", backup] if backup else []), "--from-repo", self.repository]
+        flags = [*target.flags, *(["--backup", backup] if backup else [])]
+        flags += ["--from-repo", repository or self.repository]
         flags += ["--standbys", "0", "--port", str(self.port), "--set", "cache_size=64MiB"]
         facts: Event = {"backup": backup, "target_between": target.between}
         facts |= {} if target.position is None else {"target_position": target.position}
         try:
-            if crash:
+            if self.on_demand and self.on_demand.random() < 0.4:
+                self._kill_while_filling(flags, batch=self.on_demand.randint(1, 3))
+                flags = []
+            elif crash:
                 self.copy.run("cluster", "up", *flags, env=crash)
             if self.copy.run("cluster", "up", *flags, must=True):
                 with contextlib.closing(connect(self.copy.conninfos()["n1"])) as connection:
@@ -65,6 +74,16 @@ class Restorer:
                 self.copy.run("cluster", "down")
                 self.copy.recorder.add("messages", node="restored", text=(self.folder / "n1.log").read_text())
             shutil.rmtree(self.folder, ignore_errors=True)
+
+    def _kill_while_filling(self, flags: list[str], batch: int) -> None:
+        stall = {"TIDELINE_FAULTS": f"fill.batch=sleep:60000@{batch}"}
+        if self.copy.run("cluster", "up", *flags, "--on-demand", env=stall, must=True):
+            [node] = self.copy.require("status", "--json").json()["nodes"]
+            handle = os.pidfd_open(node["pid"])
+            signal.pidfd_send_signal(handle, signal.SIGKILL)
+            select.select([handle], [], [], self.copy.patience)
+            os.close(handle)
+            self.copy.recorder.add("figures", **{"restores killed in filling": int(node["absent_bytes"] > 0)})
 
 
 class Backups:

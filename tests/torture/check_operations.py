@@ -164,7 +164,9 @@ def log_start(node: Event) -> int:
 
 
 def archive_end(sample: Event) -> int:
-    return max(position(sample["archived_lsn"]), position((sample["restorable"] or {}).get("to_lsn", "0/0")))
+    """Log may go once either repository holds it."""
+    ends = [sample["archived_lsn"], sample.get("second_lsn"), (sample["restorable"] or {}).get("to_lsn")]
+    return max(position(end or "0/0") for end in ends)
 
 
 def check_retention(events: Events) -> Iterator[Violation]:

@@ -108,6 +108,7 @@ class Observer(threading.Thread):
             if outcome := self.shard.run("status", "--json"):
                 status = outcome.json()
                 facts = {key: status[key] for key in SHARD_FACTS}
+                facts["second_lsn"] = (status.get("second_repo") or {}).get("archived_lsn")
                 facts["nodes"] = {node["name"]: node_facts(node) for node in status["nodes"]}
                 self.samples.append(self.shard.recorder.add("status", began=began, **facts))
 

@@ -14,7 +14,7 @@ from psycopg.conninfo import conninfo_to_dict
 from bench.tools import free_ports
 from tests.support.stalls import Stalled, Steps
 
-from . import disasters, episodes, ledger, mounts, predicaments
+from . import disasters, episodes, ledger, mounts, predicaments, second_site
 from .backups import Backups, Restorer
 from .clients import Load, Reader, Watchdog, connect
 from .driver import Driver
@@ -41,6 +41,8 @@ class Plan:
     unshimmed: Sequence[str] = ()
     episodes: Sequence[Episode] = ()  # Each is played once. If there are none, they are drawn.
     deck: Sequence[Episode] = ()  # What to draw from; by default, all.
+    on_demand: bool = False  # Whether some restores are.
+    second_site: bool = False  # A second repository, and a shard that follows it.
 
 
 def seeded_settings(rng: random.Random, known: set[str]) -> list[str]:
@@ -71,6 +73,8 @@ class Trial:
         ports = {name: int(conninfo_to_dict(conninfo)["port"]) for name, conninfo in self.nodes.items()}
         shard.recorder.add("ports", of=ports)
         self.restorer = Restorer(shard, self.observer, plan.folder / "restored", plan.port + 100)
+        self.restorer.on_demand = random.Random(f"{plan.seed} on demand") if plan.on_demand else None
+        self.follower: second_site.Follower | None = None
 
     @contextlib.contextmanager
     def audited(self) -> Iterator[None]:
@@ -123,6 +127,7 @@ class Trial:
 
         def reached(sample: Event) -> bool:
             replayed = [node["replayed_lsn"] or "0/0" for node in sample["nodes"].values()]
+            replayed += [sample["second_lsn"] or "0/0"] if self.plan.second_site else []
             return is_whole(sample) and min(map(position, [sample["archived_lsn"], *replayed])) >= goal
 
         if not self.observer.until(reached, self.plan.patience):
@@ -143,6 +148,10 @@ class Trial:
         if (compared := self.shard.run("compare", "--json", must=True)).output:
             recorder.add("comparison", **compared.json())
         self.restorer.restore(self.restorer.at_position(end), None)
+        if self.follower:
+            second = str(second_site.repository_in(self.plan.folder))
+            self.restorer.restore(self.restorer.at_position(end), None, repository=second)
+            self.follower.promote_and_audit()
 
 
 @contextlib.contextmanager
@@ -155,6 +164,10 @@ def local_trial(plan: Plan) -> Iterator[tuple[Trial, Driver]]:
     machines = Machines(shard, plan.folder / "shard")
     machines.unshimmed = set(plan.unshimmed)
     settings = [*seeded_settings(rng, known_settings(shard.program)), *plan.settings]
+    second = second_site.repository_in(plan.folder)
+    if plan.second_site:
+        second.mkdir(parents=True)
+        settings.append(f"second_repo={second}")
     recorder.add("plan", settings=settings, unshimmed=list(machines.unshimmed), wall_clock=time.time())
     with contextlib.ExitStack() as cleanups:
         cleanups.callback(machines.tear_down)
@@ -167,13 +180,18 @@ def local_trial(plan: Plan) -> Iterator[tuple[Trial, Driver]]:
         cleanups.callback(driver.pool.shutdown)
         cleanups.enter_context(driver.cleanups)
         with trial.audited():
+            if plan.second_site:
+                follower = second_site.Follower(shard, plan.folder / "follower")
+                # Its ports fall in the gaps between those of the other two shards.
+                trial.follower = cleanups.enter_context(follower.following(second, plan.port + 80))
             yield trial, driver
 
 
 def draw_episodes(plan: Plan) -> Iterator[Episode]:
     """Deals from a shuffled deck, so that a short run has some of every kind."""
     rng, deadline = random.Random(f"{plan.seed} episodes"), time.monotonic() + plan.seconds
-    deck = [episode for episode, weight in WEIGHTS.items() for _ in range(weight)]
+    weights = WEIGHTS | (second_site.WEIGHTS if plan.second_site else {})
+    deck = [episode for episode, weight in weights.items() for _ in range(weight)]
     deck = [episode for episode in deck if episode in plan.deck or not plan.deck]
     while True:
         for episode in rng.sample(deck, len(deck)):

@@ -47,10 +47,30 @@ std::string has_listed_key(std::string_view alias, const std::vector<PastTable::
   return fmt::format("{}", fmt::join(parts, " AND "));
 }
 
+// What has become of a row of the past.
+enum class Fate : std::uint8_t {
+  kGone,
+  kReplaced,  // Deleted, and its key was inserted again.
+  kUpdatedOrReplaced,
+  kUpdated,
+  kUntouched,
+  kAlike,  // In a table that was emptied or rewritten, which leaves no versions to compare.
+};
+
+// By the column tideline_version. It counts a key's lives up to 255, but anew once clean-up has removed it.
+Fate fate_by_versions(std::string_view then, std::string_view now, bool past_is_held) {
+  if (now == then) return Fate::kUntouched;
+  const std::string_view life = then.substr(0, then.find(':') + 1);
+  if (!now.starts_with(life) || now.ends_with(":first")) return Fate::kReplaced;
+  return past_is_held && life != "255:" ? Fate::kUpdated : Fate::kUpdatedOrReplaced;
+}
+
+void append(TextRows& rows, const TextRows& more) { rows.insert(rows.end(), more.begin(), more.end()); }
+
 class LostRows {
  public:
-  LostRows(SqlConnection& past, SqlConnection& present, std::string schema)
-      : past_(past), present_(present), schema_(std::move(schema)) {}
+  LostRows(SqlConnection& past, SqlConnection& present, std::string schema, bool past_is_held)
+      : past_(past), present_(present), schema_(std::move(schema)), past_is_held_(past_is_held) {}
 
   Result<Salvage> search(const std::string& oid, const std::string& condition) {
     Place& first = *TRY(place_of(oid));
@@ -63,12 +83,19 @@ class LostRows {
       pending_.push_back({&first, rows});
     }
     while (!pending_.empty()) TRY(step());
-    for (Place& place : std::views::values(places_)) TRY(count_keys_in_use(place));
+    for (Place& place : std::views::values(places_)) {
+      TRY(count_keys_in_use(place));
+      TRY(drop_settled_doubts(place));
+    }
 
     Salvage found{.keyless = {keyless_.begin(), keyless_.end()}};
     list_parents_first(first, found.tables);
     for (const Place& place : std::views::values(places_)) {
       if (place.unlinked.rows > 0) found.tables.push_back(with_updates(place));
+      if (place.doubtful.rows > 0) found.tables.push_back(place.doubtful);
+    }
+    for (const Place& place : std::views::values(places_)) {
+      if (place.back.rows > 0 && !found.tables.empty()) found.tables.push_back(place.back);
     }
     return found;
   }
@@ -83,9 +110,12 @@ class LostRows {
   struct Place {
     PastTable table;
     std::string name_now;  // Empty if it was dropped.
-    bool emptied = false;  // Truncated or dropped since; a rewrite looks the same.
-    SalvagedTable lost;
-    SalvagedTable unlinked;
+    bool emptied = false;  // Truncated or dropped since; so seems one rewritten, or without its key.
+    SalvagedTable lost{SalvagedTable::kLost};
+    SalvagedTable back{SalvagedTable::kBack};
+    SalvagedTable unlinked{SalvagedTable::kUnlinked};
+    SalvagedTable doubtful{SalvagedTable::kDoubtful};
+    std::set<TextRow> alike;  // Those that a link has led to, as links may form a ring.
     std::vector<Link> broken_links;
     bool listed = false;
   };
@@ -93,7 +123,8 @@ class LostRows {
   struct Suspects {
     Place* place;
     std::string from;          // It calls them `t`.
-    std::optional<Link> link;  // By which they referred to lost rows.
+    std::optional<Link> link;  // By which they referred to lost rows,
+    bool in_doubt = false;     // or else to rows that only may have been deleted.
     bool has_cursor = false;
   };
 
@@ -101,16 +132,17 @@ class LostRows {
     if (const auto known = places_.find(oid); known != places_.end()) return &known->second;
     Place& place = places_[oid];
     place.table = TRY(PastTable::read(past_, oid));
-    place.lost.name = place.unlinked.name = place.table.name;
-    place.unlinked.unlinked = true;
+    place.lost.name = place.back.name = place.unlinked.name = place.doubtful.name = place.table.name;
     // It may have been made again, or renamed.
     place.name_now = TRY(present_.run(
         fmt::format("SELECT coalesce(to_regclass({}), (SELECT oid::regclass FROM pg_class WHERE oid = {}))",
                     sql_literal(place.table.name), oid)))[0][0];
     place.emptied =
+        place.name_now.empty() ||
         TRY(present_.run(fmt::format(
-                "SELECT 1 FROM pg_class WHERE relkind = 'r' AND relfilenode = ANY ('{{{}}}') LIMIT 1",
-                place.table.files)))
+                R"(SELECT 1 FROM pg_class c JOIN pg_constraint ON conrelid = c.oid AND contype = 'p'
+                   WHERE relkind = 'r' AND relfilenode = ANY ('{{{}}}') AND to_regclass({})::oid = {} LIMIT 1)",
+                place.table.files, sql_literal(place.name_now), oid)))
             .empty();
     return &place;
   }
@@ -141,11 +173,21 @@ class LostRows {
   }
 
   Result<> count_keys_in_use(Place& place) {
-    if (!place.emptied || place.name_now.empty() || place.table.key.empty() || place.lost.rows == 0)
-      return {};
+    if (place.name_now.empty() || place.table.key.empty() || place.lost.rows == 0) return {};
     place.lost.keys_in_use = std::stoull(
         TRY(present_.run(fmt::format("SELECT count(*) FROM {} s JOIN {} t USING ({})", place.lost.stored_in,
                                      place.name_now, names_of(place.table.key))))[0][0]);
+    return {};
+  }
+
+  Result<> drop_settled_doubts(Place& place) {
+    for (const SalvagedTable* certain : {&place.lost, &place.back}) {
+      if (place.doubtful.rows == 0 || certain->rows == 0) continue;
+      place.doubtful.rows -= std::stoull(TRY(present_.run(fmt::format(
+          "WITH d AS (DELETE FROM {} t USING {} c WHERE (t.{}) = (c.{}) RETURNING 1) SELECT count(*) FROM d",
+          place.doubtful.stored_in, certain->stored_in, names_of(place.table.key, ", t."),
+          names_of(place.table.key, ", c."))))[0][0]);
+    }
     return {};
   }
 
@@ -164,11 +206,11 @@ class LostRows {
     Suspects& suspects = pending_.back();
     Place& place = *suspects.place;
     const std::optional<Link> link = suspects.link;
+    const bool in_doubt = suspects.in_doubt;
     const std::string cursor = fmt::format("suspects{}", pending_.size());
     if (!std::exchange(suspects.has_cursor, true)) {
-      TRY(past_.run(fmt::format("DECLARE {} CURSOR FOR SELECT t.{}{} FROM {}", cursor,
-                                names_of(place.table.key, ", t."),
-                                place.emptied ? fmt::format(", {}", kRowDigest) : "", suspects.from)));
+      TRY(past_.run(fmt::format("DECLARE {} CURSOR FOR SELECT t.{}, {} FROM {}", cursor,
+                                names_of(place.table.key, ", t."), mark_of(place), suspects.from)));
     }
     TextRows keys = TRY(past_.run(fmt::format("FETCH {} FROM {}", kKeysAtOnce, cursor)));
     if (keys.size() < kKeysAtOnce) {
@@ -177,30 +219,72 @@ class LostRows {
     }
     progress_.show("Copying lost rows", past_.bytes_copied(), 0);
 
-    // In a table that was emptied, as with RESTART IDENTITY, an old key may be a new row's.
-    TextRows gone = TRY(absent_from(place.name_now, place, keys));
-    for (TextRows* rows : {&keys, &gone}) {
-      for (TextRow& key : *rows) key.resize(place.table.key.size());
-    }
-    if (link && gone.size() < keys.size()) {
-      const std::set<TextRow> not_there(gone.begin(), gone.end());
-      TextRows there = keys;
-      std::erase_if(there, [&](const TextRow& key) { return not_there.contains(key); });
-      if (std::ranges::count(place.broken_links, *link) == 0) place.broken_links.push_back(*link);
+    std::map<Fate, TextRows> by_fate = TRY(judge(place, std::move(keys)));
+    TextRows lost;
+    TextRows back;
+    const TextRows& replaced = by_fate[Fate::kReplaced];
+    const auto then = TRY(look_up(past_, place.table.name, place, replaced, kRowDigest));
+    for (const auto& [key, digest] : TRY(look_up(present_, place.name_now, place, replaced, kRowDigest)))
+      (digest == then.at(key) ? back : lost).push_back(key);
+    TextRows doubtful;
+    append(in_doubt ? doubtful : lost, by_fate[Fate::kGone]);
+    if (in_doubt || !link || !link->key->clears) append(doubtful, by_fate[Fate::kUpdatedOrReplaced]);
+    if (link && !in_doubt) {
+      TextRows there;
+      for (const Fate fate : {Fate::kUpdatedOrReplaced, Fate::kUpdated}) append(there, by_fate[fate]);
+      if (!there.empty() && std::ranges::count(place.broken_links, *link) == 0)
+        place.broken_links.push_back(*link);
       TRY(store_new(place, place.unlinked, there));
+    } else if (link && link->key->clears) {
+      append(doubtful, by_fate[Fate::kUpdated]);
     }
-    return suspect_referrers(place, TRY(store_new(place, place.lost, gone)));
+
+    doubtful = TRY(store_new(place, place.doubtful, doubtful));
+    for (const TextRow& key : by_fate[Fate::kAlike]) {
+      if (!place.table.referrers.empty() && (!link || place.alike.insert(key).second))
+        doubtful.push_back(key);
+    }
+    TRY(suspect_referrers(place, doubtful, true));
+    TextRows deleted = TRY(store_new(place, place.lost, lost));
+    append(deleted, TRY(store_new(place, place.back, back)));
+    return suspect_referrers(place, deleted, false);
   }
 
-  // If a digest follows each key, a row must have that too.
-  Result<TextRows> absent_from(const std::string& table_now, const Place& place, const TextRows& keys) {
-    if (table_now.empty() || keys.empty()) return keys;
+  static std::string_view mark_of(const Place& place) {
+    return place.emptied ? kRowDigest : "t.tideline_version";
+  }
+
+  // Each key is followed by its row's mark.
+  Result<std::map<Fate, TextRows>> judge(const Place& place, TextRows keys) {
+    const auto marks = TRY(look_up(present_, place.name_now, place, keys, mark_of(place)));
+    std::map<Fate, TextRows> by_fate;
+    for (TextRow& key : keys) {
+      const std::string then = std::move(key.back());
+      key.pop_back();
+      const std::string& now = marks.at(key);
+      Fate fate = then == now ? Fate::kAlike : Fate::kReplaced;
+      if (!place.emptied) fate = fate_by_versions(then, now, past_is_held_);
+      by_fate[now.empty() ? Fate::kGone : fate].push_back(std::move(key));
+    }
+    return by_fate;
+  }
+
+  // An expression of the row of each key. Empty where there is no row, or no table.
+  static Result<std::map<TextRow, std::string>> look_up(SqlConnection& session, const std::string& table,
+                                                        const Place& place, const TextRows& keys,
+                                                        std::string_view expression) {
     const auto& key = place.table.key;
-    const std::size_t width = keys.front().size();
-    std::string matches = has_listed_key("t", key);
-    if (width > key.size()) matches += fmt::format(" AND {} = k.k{}", kRowDigest, key.size());
-    return present_.run(fmt::format("SELECT * FROM {} WHERE (SELECT 1 FROM {} t WHERE {} LIMIT 1) IS NULL",
-                                    listed(keys, width), table_now, matches));
+    std::map<TextRow, std::string> found;
+    for (const TextRow& each : keys) found.try_emplace({each.begin(), each.begin() + std::ssize(key)});
+    if (table.empty() || keys.empty()) return found;
+    for (TextRow& row :
+         TRY(session.run(fmt::format("SELECT *, (SELECT {} FROM {} t WHERE {} LIMIT 1) FROM {}", expression,
+                                     table, has_listed_key("t", key), listed(keys, key.size()))))) {
+      std::string value = std::move(row.back());
+      row.pop_back();
+      found[row] = std::move(value);
+    }
+    return found;
   }
 
   static std::string rows_of(const PastTable& table, std::string_view alias, const TextRows& keys) {
@@ -210,15 +294,18 @@ class LostRows {
 
   // Gives the keys that were new. A row can refer to several lost ones.
   Result<TextRows> store_new(const Place& place, SalvagedTable& into, const TextRows& keys) {
-    TextRows fresh = TRY(absent_from(into.stored_in, place, keys));
+    TextRows fresh;
+    for (const auto& [key, stored] : TRY(look_up(present_, into.stored_in, place, keys, "1"))) {
+      if (stored.empty()) fresh.push_back(key);
+    }
     if (!fresh.empty()) TRY(store(place, into, rows_of(place.table, "t", fresh)));
     return fresh;
   }
 
   Result<> store(const Place& place, SalvagedTable& into, const std::string& rows) {
     if (into.stored_in.empty())
-      into.stored_in =
-          TRY(create_like(place.table, (into.unlinked ? "unlinked_" : "") + place.table.flat_name));
+      into.stored_in = TRY(create_like(
+          place.table, (&into == &place.lost ? "" : fmt::format("{}_", into.kind)) + place.table.flat_name));
     into.rows += TRY(past_.copy("SELECT t.* FROM " + rows, present_, into.stored_in));
     return {};
   }
@@ -237,7 +324,7 @@ class LostRows {
     return created;
   }
 
-  Result<> suspect_referrers(const Place& parent, const TextRows& lost) {
+  Result<> suspect_referrers(const Place& parent, const TextRows& lost, bool in_doubt) {
     if (lost.empty()) return {};
     const auto first_new = std::ssize(pending_);
     for (const PastTable::Referrer& key : parent.table.referrers) {
@@ -248,7 +335,7 @@ class LostRows {
       if (!place.table.key.empty()) {
         // A chain within one table comes last, or each of its links would leave the others waiting.
         pending_.insert(&place == &parent ? pending_.begin() + first_new : pending_.end(),
-                        {&place, from, Link{&key, &parent}});
+                        {&place, from, Link{&key, &parent}, in_doubt});
       } else {
         TRY(note_keyless(place, from));
       }
@@ -281,12 +368,16 @@ class LostRows {
         still_cleared.push_back(
             fmt::format("t.{} IS NOT DISTINCT FROM {}", key->columns[part], key->cleared[part]));
       }
+      TextRow deleted;
+      for (const SalvagedTable* rows : {&parent->lost, &parent->back}) {
+        if (rows->rows > 0) deleted.push_back("TABLE " + rows->stored_in);
+      }
       updates.push_back(fmt::format(
-          "UPDATE {} t SET {} FROM {} u JOIN {} p ON (u.{}) = (p.{}) WHERE (t.{}) = (u.{}) AND ({});",
-          place.name_now, fmt::join(assignments, ", "), place.unlinked.stored_in, parent->lost.stored_in,
-          fmt::join(key->columns, ", u."), fmt::join(key->referred, ", p."),
-          names_of(place.table.key, ", t."), names_of(place.table.key, ", u."),
-          fmt::join(still_cleared, " OR ")));
+          "UPDATE {} t SET {} FROM {} u JOIN ({}) p ON (u.{}) = (p.{}) WHERE (t.{}) = (u.{}) AND ({});",
+          place.name_now, fmt::join(assignments, ", "), place.unlinked.stored_in,
+          fmt::join(deleted, " UNION ALL "), fmt::join(key->columns, ", u."),
+          fmt::join(key->referred, ", p."), names_of(place.table.key, ", t."),
+          names_of(place.table.key, ", u."), fmt::join(still_cleared, " OR ")));
     }
     SalvagedTable table = place.unlinked;
     table.put_back = fmt::format("{}", fmt::join(updates, " "));
@@ -296,6 +387,7 @@ class LostRows {
   SqlConnection& past_;
   SqlConnection& present_;
   const std::string schema_;
+  const bool past_is_held_;
   std::map<std::string, Place> places_;  // By OID.
   std::vector<Suspects> pending_;
   std::set<std::string> keyless_;
@@ -309,7 +401,7 @@ Result<Salvage> copy_lost_rows(SqlConnection& past, SqlConnection& present, cons
   if (oid.empty()) return fail(ErrorCode::kNotFound, "there was no table {} at that moment", search.table);
   const std::string schema = TRY(present.run("SELECT quote_ident(" + sql_literal(search.schema) + ')'))[0][0];
   TRY(present.run("CREATE SCHEMA " + schema));
-  return LostRows(past, present, schema).search(oid, search.condition);
+  return LostRows(past, present, schema, search.past_is_held).search(oid, search.condition);
 }
 
 }  // namespace tideline::cli

@@ -9,15 +9,23 @@ struct LossSearch {
   std::string table;      // As in SQL.
   std::string condition;  // On its rows of the past. May be empty.
   std::string schema;     // To create.
+  bool past_is_held =
+      false;  // By the present's node, where no row deleted since has then left without trace.
 };
 
 struct SalvagedTable {
+  static constexpr std::string_view kLost = "lost";
+  static constexpr std::string_view kBack = "back";          // Deleted, and inserted again as they were.
+  static constexpr std::string_view kUnlinked = "unlinked";  // They still exist, but referred to either.
+  // Updated, or else replaced; or gone, after they had referred to such a row.
+  static constexpr std::string_view kDoubtful = "doubtful";
+
+  std::string_view kind;
   std::string name;
   std::string stored_in;
   std::uint64_t rows = 0;
   std::uint64_t keys_in_use = 0;  // By other rows, of today.
-  bool unlinked = false;          // They still exist, but referred to a lost row.
-  std::string put_back;           // A statement.
+  std::string put_back;           // Statements, if any.
 };
 
 struct Salvage {
@@ -25,7 +33,7 @@ struct Salvage {
   std::vector<std::string> keyless;   // Tables that referred to lost rows, and could not be searched.
 };
 
-// A row is lost if its primary key is gone, or if its table was emptied and another row has that key.
+// A row is lost if its primary key is gone, or if another row has taken that key.
 // The search follows foreign keys to the rows that referred to it.
 // Both sessions must be in a transaction, which stays open.
 [[nodiscard]] Result<Salvage> copy_lost_rows(SqlConnection& past, SqlConnection& present,

@@ -50,7 +50,8 @@ Result<PastTable> PastTable::read(SqlConnection& past, const std::string& oid) {
   const TextRows links = TRY(past.run(fmt::format(
       R"(SELECT place, conrelid, quote_ident(own.attname), quote_ident(referred.attname),
            coalesce((SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
-                     WHERE adrelid = conrelid AND adnum = own.attnum AND confdeltype = 'd'), 'NULL')
+                     WHERE adrelid = conrelid AND adnum = own.attnum AND confdeltype = 'd'), 'NULL'),
+           confdeltype IN ('n', 'd')
          FROM pg_constraint c CROSS JOIN generate_series(1, 32) AS place
          JOIN pg_attribute own ON own.attrelid = conrelid AND own.attnum = conkey[place]
          JOIN pg_attribute referred ON referred.attrelid = confrelid AND referred.attnum = confkey[place]
@@ -58,7 +59,7 @@ Result<PastTable> PastTable::read(SqlConnection& past, const std::string& oid) {
          ORDER BY c.oid, place)",
       holders)));
   for (const TextRow& link : links) {
-    if (link[0] == "1") table.referrers.push_back({link[1]});
+    if (link[0] == "1") table.referrers.push_back({.table = link[1], .clears = link[5] == "t"});
     table.referrers.back().columns.push_back(link[2]);
     table.referrers.back().referred.push_back(link[3]);
     table.referrers.back().cleared.push_back(link[4]);

@@ -16,7 +16,8 @@ struct PastTable {
     std::string table;  // Its OID.
     TextRow columns;
     TextRow referred;
-    TextRow cleared;  // What deleting the referred row leaves in each column, as an expression.
+    TextRow cleared;      // What deleting the referred row leaves in each column, as an expression.
+    bool clears = false;  // Else that deletes this row too, or is refused.
   };
 
   static Result<PastTable> read(SqlConnection& past, const std::string& oid);

@@ -59,7 +59,7 @@ void print_for_programs(const Salvage& found, bool from_copy) {
                       {"stored_in", table.stored_in},
                       {"rows", table.rows},
                       {"keys_in_use", table.keys_in_use},
-                      {"kind", table.unlinked ? "unlinked" : "lost"},
+                      {"kind", table.kind},
                       {"put_back", table.put_back}});
   }
   print_json({{"source", from_copy ? "repository" : "history"},
@@ -67,27 +67,37 @@ void print_for_programs(const Salvage& found, bool from_copy) {
               {"not_searched", found.keyless}});
 }
 
-void print_for_people(const Salvage& found) {
+void print_tables(const Salvage& found) {
   if (found.tables.empty()) return fmt::print("No row of that moment is missing, so nothing was created.\n");
   Table listing({"TABLE", "ROWS", "THAT ARE", "STORED IN"});
   std::string statements;
   for (const SalvagedTable& table : found.tables) {
-    listing.add({printable(table.name), std::to_string(table.rows), table.unlinked ? "unlinked" : "lost",
+    listing.add({printable(table.name), std::to_string(table.rows), std::string(table.kind),
                  printable(table.stored_in)});
-    statements += fmt::format("  {}\n", printable(table.put_back));
+    if (!table.put_back.empty()) statements += fmt::format("  {}\n", printable(table.put_back));
   }
+  fmt::print("{}", listing.to_string());
+  if (statements.empty()) return;
   fmt::print(
-      "{}\nLook them over. Then put them back, which fires the tables' triggers:\n\n  BEGIN;\n{}  COMMIT;\n",
-      listing.to_string(), statements);
+      "\nLook them over. Then put them back, which fires the tables' triggers:\n\n  BEGIN;\n{}  COMMIT;\n",
+      statements);
+}
+
+void print_for_people(const Salvage& found) {
+  print_tables(found);
   for (const SalvagedTable& table : found.tables) {
+    if (table.kind == SalvagedTable::kDoubtful) {
+      fmt::print("\n! The rows of {} may be lost too, and no statement puts them back; see docs/undo.md.\n",
+                 printable(table.stored_in));
+    }
     if (table.keys_in_use == 0) continue;
     fmt::print(
-        "\n! {} was truncated, made again or rewritten, and {} of its lost keys now have other contents. "
+        "\n! In {}, {} of the lost keys now have other contents. "
         "Its INSERT fails until you settle those; see docs/undo.md.\n",
         printable(table.name), table.keys_in_use);
   }
   for (const std::string& table : found.keyless)
-    fmt::print("\n! {} referred to lost rows too, but has no primary key, and was not searched.\n",
+    fmt::print("\n! {} may have lost rows too, but has no primary key, and was not searched.\n",
                printable(table));
 }
 
@@ -109,7 +119,9 @@ Result<> salvage(const SalvageFlags& flags) {
     TRY(past->run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"));
   }
   TRY(present.run("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE; SET tideline.confirm = 'commit'"));
-  const Salvage found = TRY(copy_lost_rows(*past, present, flags.search));
+  LossSearch search = flags.search;
+  search.past_is_held = !copy;
+  const Salvage found = TRY(copy_lost_rows(*past, present, search));
   TRY(present.run(found.tables.empty() ? "ROLLBACK" : "COMMIT"));
   flags.json ? print_for_programs(found, copy.has_value()) : print_for_people(found);
   return {};

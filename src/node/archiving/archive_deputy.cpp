@@ -68,16 +68,19 @@ Result<ArchiveReport> ArchiveReport::decode(ByteView bytes) {
 
 ArchiveWork::ArchiveWork(Storage& storage, Links& links, RepositoryLink& link, WhichRepo which,
                          repo::Archiver::IfAbsent if_absent)
-    : archiver_(repo::Archiver::start(
+    : config_(links.config),
+      saved_(storage.log().saved()),
+      archiver_(repo::Archiver::start(
           link.one(which), storage.log(), archive_options(links.config), if_absent,
           leftover_for_archive(storage.log(), *links.others),
-          repo::start_making_runs(link.one(which), storage.log().history(), archive_options(links.config)),
+          repo::start_making_runs(link.one(which), storage.log().history(), archive_options(links.config),
+                                  leftover_for_runs(strain_, *links.others)),
           {link.other_than(which), which == WhichRepo::kSecond})) {
   if (which == WhichRepo::kSecond) copies_.emplace(links, storage.log().history());
-  drainer_ = start_task("archive-drain", [this, &saved = storage.log().saved()](const std::stop_token& stop) {
+  drainer_ = start_task("archive-drain", [this](const std::stop_token& stop) {
     while (wanted_.wait(drained_.get() + 1, kNever, stop)) {
       const Lsn wanted = wanted_.get();
-      if (!saved.wait(wanted, kNever, stop) || !archiver_->drain(kNever, stop)) return;
+      if (!saved_.wait(wanted, kNever, stop) || !archiver_->drain(kNever, stop)) return;
       drained_.raise(wanted);
     }
   });
@@ -87,6 +90,7 @@ ArchiveReport ArchiveWork::ask(Lsn drain_to) {
   wanted_.raise(drain_to);
   const Lsn drained = drained_.get();
   const repo::ArchiveStatus status = archiver_->status();
+  strain_ = strain_of(status, saved_.get(), config_);
   return {status.archived, drained, status.failure ? status.failure->message : "",
           copies_ ? copies_->report() : CopyReport()};
 }

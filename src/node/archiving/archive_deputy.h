@@ -37,6 +37,9 @@ class ArchiveWork {
   [[nodiscard]] ArchiveReport ask(Lsn drain_to);
 
  private:
+  const Config& config_;
+  const Watermark& saved_;
+  std::atomic<double> strain_ = 0;  // As of the last ask().
   std::unique_ptr<repo::Archiver> archiver_;
   std::optional<CopyWork> copies_;
   Watermark wanted_;

@@ -114,8 +114,8 @@ std::vector<ArchiveRota::Candidate> ArchiveDuty::candidates() const {
     const std::size_t burdens =
         (record.is_sync(standby.name) ? 1 : 0) + (links_.others->too_weak(standby.name) ? 1 : 0);
     const bool has_first = first_ != nullptr && first_->holder() == standby.name;
-    fit.push_back(
-        {standby.name, 2 * (burdens * kMaxMembers + standby.feeds) + (has_first ? kMaxMembers : 0)});
+    fit.push_back({standby.name, 2 * (burdens * kMaxMembers + standby.feeds) + (has_first ? kMaxMembers : 0),
+                   record.is_barred(standby.name)});
   }
   return fit;
 }

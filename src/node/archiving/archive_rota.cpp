@@ -11,6 +11,8 @@ constexpr Duration kSettlingForPrimary = 1s;
 constexpr Duration kSettling = 5s;
 constexpr Duration kUploadTime = 2s;
 
+auto cost_of(const ArchiveRota::Candidate& standby) { return std::pair(standby.last_resort, standby.burden); }
+
 }  // namespace
 
 std::string ArchiveRota::choose(std::span<const Candidate> standbys, Instant at) {
@@ -22,18 +24,21 @@ std::string ArchiveRota::choose(std::span<const Candidate> standbys, Instant at)
     fail(holder_, at);
   const Candidate* best = nullptr;
   const Candidate* holder = nullptr;
+  last_resorts_.clear();
   // From the end, since backups take the first.
   for (const Candidate& standby : std::views::reverse(standbys)) {
     if (std::ranges::count(failed_, standby.name) > 0) continue;
+    if (standby.last_resort) last_resorts_.insert(standby.name);
+    if (standby.last_resort && !outage_) continue;
     if (standby.name == holder_) holder = &standby;
-    if (best == nullptr || standby.burden < best->burden) best = &standby;
+    if (best == nullptr || cost_of(standby) < cost_of(*best)) best = &standby;
   }
   if (best == nullptr) {
     better_since_.reset();
     return primary_;
   }
   if (holder == nullptr && holder_ != primary_) return best->name;
-  if (holder != nullptr && (behind_ || holder->burden == best->burden)) {
+  if (holder != nullptr && (behind_ || cost_of(*holder) == cost_of(*best))) {
     better_since_.reset();
     return holder_;
   }
@@ -51,7 +56,8 @@ void ArchiveRota::appoint(std::string name, Instant at) {
 void ArchiveRota::observe(const Reading& reading, Instant at) {
   behind_ = reading.failing || reading.delay > interval_ + kUploadTime;
   if (!reading.failing) well_at_ = at;
-  if (reading.progressed && std::exchange(outage_, false)) failed_.clear();
+  if (reading.progressed && !last_resorts_.contains(holder_) && std::exchange(outage_, false))
+    failed_.clear();
   if (reading.progressed && !behind_) {
     patiences_.reset();
     patience_ = patiences_.next();

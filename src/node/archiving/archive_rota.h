@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 
@@ -18,7 +19,8 @@ class ArchiveRota {
  public:
   struct Candidate {
     std::string name;
-    std::size_t burden;  // Of its other work.
+    std::size_t burden;        // Of its other work.
+    bool last_resort = false;  // It may be far away, so it comes after the primary.
   };
   // How the holder is doing.
   struct Reading {
@@ -52,7 +54,8 @@ class ArchiveRota {
   std::optional<Duration> least_delay_;  // Of this holder.
   Instant well_at_;
   bool behind_ = false;
-  bool outage_ = false;
+  bool outage_ = false;  // The primary has failed too, and only a last resort has worked since.
+  std::set<std::string> last_resorts_;
   std::optional<Instant> better_since_;
 };
 

@@ -13,6 +13,7 @@ constexpr double kArchiveSlackBytes =
 // However crowded the links are, a backup must end and the archive must gain.
 constexpr double kLeastRate = 16e6;
 constexpr double kLeastArchiveGain = 1.25;
+constexpr double kRunsGiveWaySooner = 1.25;  // Than backups.
 constexpr double kFirstArchiveRate = 400e6;  // It begins with a backlog, before the rate of log is known.
 
 repo::Crowding crowding_for_backups(std::uint8_t percent, const PeerWatch& others) {
@@ -22,6 +23,11 @@ repo::Crowding crowding_for_backups(std::uint8_t percent, const PeerWatch& other
 }
 
 }  // namespace
+
+Consumer archive_as_consumer(const repo::ArchiveStatus& archive, std::uint64_t room_bytes) {
+  return {Consumer::Kind::kArchive, "", archive.archived, std::max(kArchiveWindowBytes, room_bytes),
+          !archive.failure};
+}
 
 double strain_of(const repo::ArchiveStatus& archive, Lsn saved, const Config& config) {
   if (archive.archived == Lsn()) return 0;
@@ -43,6 +49,13 @@ std::shared_ptr<repo::Leftover> leftover_for_backups(const Standing& standing, c
 
 std::shared_ptr<repo::Leftover> leftover_for_copies(const PeerWatch& others) {
   return std::make_shared<repo::Leftover>(2 * kLeastRate, [&] { return crowding_for_backups(0, others); });
+}
+
+std::shared_ptr<repo::Leftover> leftover_for_runs(const std::atomic<double>& strain,
+                                                  const PeerWatch& others) {
+  return std::make_shared<repo::Leftover>(2 * kLeastRate, [&]() -> repo::Crowding {
+    return {kRunsGiveWaySooner * std::max(strain.load(), crowding_for_backups(0, others).strain), kLeastRate};
+  });
 }
 
 }  // namespace tideline

@@ -43,6 +43,9 @@ repo::RepositoryOptions RepositoryWatch::options() const {
 }
 
 void RepositoryWatch::describe(NodeStatus& status) const {
+  // A copy of the shard leaves the original's repository behind, and loses nothing by that.
+  if (!links_.joined || link_.tally_keeper().home().state() != Home::State::kMoved)
+    status.last_repository = last_place_.get();
   const std::scoped_lock lock(mutex_);
   if (status.state == NodeState::kPrimary) status.repository = inspection_;
   status.repository_error = error_;
@@ -56,7 +59,8 @@ void RepositoryWatch::watch(const std::stop_token& stop) {
   std::uint64_t ticks_without_archive = 0;
   for (Instant due; sleep_for(kTick, stop);) {
     const Standing::View view = standing_.view();
-    if (!view.serving()) continue;
+    if (!view.serving() || links_.records.follows()) continue;
+    if (last_place_.is_configured()) last_place_.confirm();
     if (!storage_.knows_of_archive()) {
       // It may have stopped before it noted its archive, which it cannot find again if a history is lost.
       if (view.state == NodeState::kPrimary && ++ticks_without_archive % kTicksBetweenMendings == 0)
@@ -79,6 +83,7 @@ void RepositoryWatch::watch(const std::stop_token& stop) {
       TRY(repo::check_writable(*repository_, stop));
       return refill(*repository_, Lsn(), stop);
     }();
+    if (looked) last_place_.confirm();
     if (!looked) repository_.reset();
     if (!looked && looked.error().code == ErrorCode::kStopped) continue;
     due = now() + (!looked ? std::min<Duration>(gap, 2s) : leads ? gap : gap * kStandbysLookLessOften);

@@ -3,6 +3,7 @@
 #include "node/parts/links.h"
 #include "node/parts/standing.h"
 #include "node/parts/storage.h"
+#include "node/repository/last_place.h"
 #include "repo/upkeep/inspection.h"
 #include "runtime/task.h"
 
@@ -16,6 +17,7 @@ class RepositoryWatch {
 
   void reload(const Config& config);
   void describe(NodeStatus& status) const;
+  void forget_place() { last_place_.forget(); }
 
  private:
   [[nodiscard]] repo::RepositoryOptions options() const;
@@ -28,6 +30,7 @@ class RepositoryWatch {
   Standing& standing_;
   Links& links_;
   RepositoryLink& link_;
+  LastPlace last_place_{config_};
   // Not the node's own, which keeps to the first repository that it meets, and so would refuse one begun
   // anew.
   std::shared_ptr<repo::Repository> repository_;

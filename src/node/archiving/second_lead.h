@@ -15,9 +15,10 @@ class SecondLead {
   SecondLead(Storage& storage, Links& links, LogSender& sender, const ArchiveDuty& first,
              Retention retention);
 
-  [[nodiscard]] const ArchiveDuty& duty() const { return duty_; }
+  [[nodiscard]] ArchiveDuty& duty() { return duty_; }
   // As Archiver::drain(), but it waits only briefly, and not at all for a repository that is in trouble.
   void drain(Instant deadline, const std::stop_token& stop);
+  [[nodiscard]] bool fenced() const { return presence_.fenced(); }
   [[nodiscard]] SecondRepoStatus status() const;
 
  private:

@@ -26,7 +26,8 @@ Result<repo::BackupProgress> follow(Peers& peers, const Member& standby, const s
 std::vector<Member> standbys_for_backups(const ShardRecord& record) {
   std::vector<Member> standbys = record.members;
   std::erase_if(standbys, [&](const Member& member) {
-    return member.name == record.primary || (record.is_sync(member.name) && record.sync_set.size() == 1);
+    return member.name == record.primary || record.is_barred(member.name) ||
+           (record.is_sync(member.name) && record.sync_set.size() == 1);
   });
   std::ranges::stable_partition(standbys, [&](const Member& member) { return !record.is_sync(member.name); });
   return standbys;

@@ -30,8 +30,10 @@ std::optional<std::size_t> rank_of(const Links& links) {
   const ShardRecord record = *links.records.known();
   if (record.members.size() == 1) return 0;
   if (links.config.name == record.primary) return std::nullopt;
-  // The only synchronous standby is not among them, and so comes last.
+  // The only synchronous standby is not among them, and so comes next. Barred ones come last.
   const std::vector<Member> standbys = standbys_for_backups(record);
+  if (const auto barred = std::ranges::find(record.barred, links.config.name); barred != record.barred.end())
+    return standbys.size() + 1 + (barred - record.barred.begin());
   return std::ranges::find(standbys, links.config.name, &Member::name) - standbys.begin();
 }
 
@@ -74,7 +76,8 @@ Result<> verify_now(Links& links, RepositoryLink& link, const std::stop_token& s
 
 void run(Standing& standing, Links& links, RepositoryLink& link, const std::stop_token& stop) {
   for (std::size_t looks_overdue = 0; await_next_look(links, stop);) {
-    const auto rank = links.joined && standing.view().serving() ? rank_of(links) : std::nullopt;
+    const auto rank =
+        links.joined && standing.view().serving() && !links.records.follows() ? rank_of(links) : std::nullopt;
     looks_overdue = rank && is_due(links, link, stop).value_or(false) ? looks_overdue + 1 : 0;
     if (!rank || looks_overdue <= 2 * *rank) continue;
     const std::stop_source ended;

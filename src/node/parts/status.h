@@ -13,6 +13,7 @@
 #include "log/retention.h"
 #include "node/parts/concerns.h"
 #include "node/peers/strays.h"
+#include "node/repository/last_place.h"
 #include "pages/pages.h"
 #include "replication/sender.h"
 #include "repo/upkeep/inspection.h"
@@ -66,6 +67,17 @@ struct SecondRepoStatus {
   std::string error;
 };
 
+// Of a node that follows a repository.
+struct FollowStatus {
+  WallTime as_of;  // It shows every commit until then, by the primary's clock. Zero if that is unknown.
+  Lsn archive_end;
+  std::string trouble;  // Why it cannot go on, or empty.
+
+  [[nodiscard]] std::optional<Duration> lag() const {
+    return as_of == WallTime() ? std::nullopt : std::optional(std::max<Duration>(wall_now() - as_of, 0s));
+  }
+};
+
 struct NodeStatus {
   std::string name;
   NodeState state = NodeState::kCatchingUp;
@@ -96,6 +108,8 @@ struct NodeStatus {
   std::optional<txn::HistoryStart> readable_from;        // Likewise.
   std::vector<sql::SubscriptionActivity> subscriptions;  // Likewise.
 
+  std::optional<FollowStatus> follow;
+
   std::vector<Retention::Need> log_needs;  // Who holds the log, the oldest need first.
   Lsn members_need;                        // See Storage::needed_by_members().
   std::uint64_t log_bytes = 0;
@@ -109,6 +123,7 @@ struct NodeStatus {
   std::optional<repo::Inspection> repository;  // On the primary: its last look that succeeded.
   std::string expiry_error;                    // Why the last scheduled expiry failed, if it did.
   std::string repository_error;                // Why the last look failed, if it did.
+  std::optional<LastPlace::Place> last_repository;
   PageStatistics pages{};
   bool read_only = false;
   std::string fetch_error;  // See OriginLink::trouble().
@@ -117,6 +132,7 @@ struct NodeStatus {
   Histogram::Counts commit_times;
   std::vector<Stray> strays;
   Vitals vitals;
+  Incarnation incarnation{};
 
   bool schedules_backups = false;
   std::map<std::string, WallTime> certificate_ends;  // By setting.

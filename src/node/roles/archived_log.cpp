@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "node/common/time_limit.h"
 #include "repo/archive/claim.h"
+#include "repo/archive/fence.h"
 #include "repo/restore/end_witnesses.h"
 #include "repo/store/notices.h"
 
@@ -41,7 +42,9 @@ Result<Glance> read(repo::Repository& repository, const ShardRecord& record, con
   const Lsn end = TRY(index.end());
   const Result<> whole = witnesses.confirm_newest(index, end);
   if (wanted == Witnesses::kAll) TRY(whole);
-  const std::uint64_t notice = wanted == Witnesses::kPulses ? TRY(repo::newest_notice(repository, stop)) : 0;
+  const std::uint64_t notice = wanted == Witnesses::kPulses
+                                   ? TRY(repo::newest_notice(repository, repo::term_of(record.claimed), stop))
+                                   : 0;
   const Result<> intact = whole ? witnesses.confirm_intact(index, end, true) : whole;
   return Glance{{index.history(), end, notice},
                 intact ? std::nullopt : std::optional(intact.error()),
@@ -57,12 +60,21 @@ Result<Glance> read_within(Duration limit, repo::Repository& repository, const S
   return archive;
 }
 
-// The second repository may not have heard yet that its history was given up.
+// The second repository may not have heard yet that its history was given up. That happens when the election
+// that accepts the loss records its timeline.
 bool carries_on(const ArchivedLog& second, const ArchivedLog& first, const ShardRecord& record) {
-  const std::uint64_t least_timeline = std::max(first.history.newest().number, record.last_loss());
+  const std::uint64_t loss = record.last_loss() <= record.timeline.number ? record.last_loss() : 0;
+  const std::uint64_t least_timeline = std::max(first.history.newest().number, loss);
   return second.end > first.end && second.history.newest().number >= least_timeline &&
          !predates_rollback(record, second.as_report()) &&
          second.history.fork_from(first.history) >= first.end;
+}
+
+auto unreadable(std::string_view what, const Error& error, std::string_view flag) {
+  return fail(ErrorCode::kUnavailable,
+              "{} may hold saved writes, and cannot be read: {}. Bring it back, or if it is gone for good, "
+              "pass {}",
+              what, error.message, flag);
 }
 
 }  // namespace
@@ -82,11 +94,7 @@ Result<ArchivedLog> account_for_archive(repo::Repository* repository, const Shar
                    repository->url(), archive->end, report.name, report.archived);
   }
   if (archive || stop.stop_requested()) return archive;
-  return fail(
-      ErrorCode::kUnavailable,
-      "the archive may hold saved writes, and cannot be read: {}. Bring it back, or if it is gone for "
-      "good, pass --without-repository",
-      archive.error().message);
+  return unreadable("the archive", archive.error(), "--without-repository");
 }
 
 Result<FurthestArchive> account_for_archives(const RepositoryLink& link, const ShardRecord& record,
@@ -95,13 +103,10 @@ Result<FurthestArchive> account_for_archives(const RepositoryLink& link, const S
   FurthestArchive first{
       TRY(account_for_archive(link.repository().get(), record, known, reports, losses, stop)),
       link.repository()};
-  if (!link.second()) return first;
+  if (!link.second() || losses.second_repository) return first;
   const Result<Glance> seen =
-      read_within(kLongestReadOfSecond, *link.second(), record, known, Witnesses::kPulses, stop);
-  if (!seen) {
-    report_warning("archive.unreadable", "going on without the second repository: {}", seen.error().message);
-    return first;
-  }
+      read_within(kLongestRead, *link.second(), record, known, Witnesses::kPulses, stop);
+  if (!seen) return unreadable("the second repository", seen.error(), "--without-second-repository");
   const ArchivedLog second{seen->archive.history, seen->archive.end};
   return carries_on(second, first.log, record) ? FurthestArchive{second, link.second()} : std::move(first);
 }

@@ -17,7 +17,7 @@ struct FurthestArchive {
   ArchivedLog log;
   std::shared_ptr<repo::Repository> repository;
 };
-// The same, or the second repository's if that answers and carries the first's on.
+// The same for both repositories. Gives the second's if that carries the first's on.
 [[nodiscard]] Result<FurthestArchive> account_for_archives(const RepositoryLink& link,
                                                            const ShardRecord& record, const History& known,
                                                            Reports reports, const Losses& losses,

@@ -11,6 +11,7 @@
 #include "node/roles/copies.h"
 #include "node/roles/identity.h"
 #include "node/roles/notices.h"
+#include "node/roles/site_fence.h"
 #include "node/roles/write_stop.h"
 #include "repair/damaged_pages.h"
 #include "repo/archive/archive_reader.h"
@@ -118,6 +119,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   if (!promoted && !mending_.mend_before_retry(instance.cache(), turn_.stop)) TRY(service_.check_instance());
   TRY(promoted);
   TRY(pass_given_numbers(config_.data_dir, log, instance.database(), turn_.stop));
+  TRY(pass_given_numbers(links_.records, log, instance.database(), turn_.stop));
   service_.clients->hold_logins({});
   TRY(fault_point("promotion.writable"));
   serve_copies(standing_, links_, service_);
@@ -300,6 +302,10 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
   Log& log = storage_.log();
   Instance& instance = *service_.instance();
   for (bool open = false; !turn_.stop.stop_requested();) {
+    if (const std::optional<WhichRepo> fenced = fence_met()) {
+      stand_down(*fenced, *this, storage_, standing_, links_, service_, turn_.stop);
+      return fail(ErrorCode::kStopped, "another site was promoted");
+    }
     if (const std::string asker = take_stop_asker(); !asker.empty()) {
       stop_writes_for(asker, *this, storage_, standing_, links_, service_, turn_.stop);
       (void)take_stop_asker();  // Whoever still wants a stop asks again.
@@ -372,7 +378,7 @@ std::vector<Consumer> Leader::consumers_of_log(const std::vector<StandbyProgress
     consumers.push_back({kReplay, standby.name, standby.replayed, usual_replay, standby.sound(),
                          !record.is_barred(standby.name)});
   if (const repo::ArchiveStatus archive = leading_archive(); archive.archived > Lsn()) {
-    consumers.push_back({kArchive, "", archive.archived, kArchiveWindowBytes, !archive.failure});
+    consumers.push_back(archive_as_consumer(archive, storage_.log().statistics().room_bytes));
   }
   return consumers;
 }
@@ -446,8 +452,13 @@ void Leader::hold_log_for_members(const std::vector<StandbyProgress>& standbys) 
   storage_.keep_for_shard(floor, Lsn::max());  // The holds above say who needs it.
   storage_.set_archived(archived, seen);
   sender_->announce(storage_.archived(), floor);
-  const Member* uploader = archiver_ ? record.member(archiver_->holder()) : nullptr;
-  sender_->set_archiver(uploader != nullptr ? stream_name(uploader->name, uploader->peer) : "");
+  const std::string uploader = archiver_ ? archiver_->holder() : "";
+  std::vector<std::string> spared;
+  for (const Member& member : record.members) {
+    if (member.name == uploader || record.is_barred(member.name))
+      spared.push_back(stream_name(member.name, member.peer));
+  }
+  sender_->spare_from_relaying(std::move(spared));
 }
 
 std::vector<StandbyProgress> Leader::standbys() const {
@@ -457,6 +468,12 @@ std::vector<StandbyProgress> Leader::standbys() const {
 void Leader::stop_writes(std::string asker) {
   const MutexLock lock(mutex_);
   stop_asker_ = std::move(asker);
+}
+
+std::optional<WhichRepo> Leader::fence_met() const {
+  if (second_ && second_->fenced()) return WhichRepo::kSecond;
+  if (presence_ && presence_->fenced()) return WhichRepo::kFirst;
+  return victory_.fenced;
 }
 
 std::string Leader::take_stop_asker() {
@@ -469,6 +486,10 @@ bool Leader::drain_archive(Instant deadline, const std::stop_token& stop) {
   const bool drained = !archiver_ || archiver_->drain(deadline, stop);
   if (second_) second_->drain(deadline, stop);
   return drained;
+}
+
+bool Leader::drain_archive(WhichRepo only, Instant deadline, const std::stop_token& stop) {
+  return (only == WhichRepo::kFirst ? *archiver_ : second_->duty()).drain(deadline, stop);
 }
 
 bool Leader::confirm_archived(Lsn to, Instant deadline, const std::stop_token& stop) {

@@ -1,41 +1,49 @@
 #include "repo/runs/run_maker.h"
 
 #include <map>
-#include <ranges>
+#include <set>
 
 #include "base/logging.h"
 #include "repo/runs/run_building.h"
 #include "runtime/backoff.h"
+#include "runtime/fault.h"
 
 namespace tideline::repo {
 namespace {
 
 constexpr std::size_t kLevels = 4;
 constexpr std::size_t kShortestAtOnce = 8;  // At peak five a second are due, and each waits for three puts.
-constexpr std::size_t kChunksAtOnce = 2;
-constexpr std::uint64_t kReadingBytes = kChunksAtOnce * 2 * ArchiveOptions().chunk_bytes;
-constexpr std::uint64_t kMostHeldBytes = 96 * kMiB;      // Of lists that wait for their run.
-constexpr std::uint64_t kMostWorkingBytes = 256 * kMiB;  // Of the shortest runs that are being made.
+constexpr std::size_t kHeadsAtOnce = 8;
+constexpr std::size_t kChunksAtOnce = 4;
+constexpr std::uint64_t kMostHeldBytes = 160 * kMiB;  // Of lists. Merging them may take as much again.
 constexpr std::uint64_t kRunsTakenOver = 8;  // Of each length, that an earlier archiver may have left undone.
+
+Lsn round_down(Lsn position, std::uint64_t length) { return Lsn(position.offset() / length * length); }
 
 class RunMaker final : public ArchiveFollower {
  public:
-  RunMaker(std::shared_ptr<Repository> repository, History history, const ArchiveOptions& options)
-      : repository_(std::move(repository)), archive_(*repository_, std::move(history)) {
+  RunMaker(std::shared_ptr<Repository> repository, History history, const ArchiveOptions& options,
+           std::shared_ptr<Leftover> leftover)
+      : repository_(std::move(repository)),
+        leftover_(std::move(leftover)),
+        spared_bytes_(options.room_for_runs),
+        archive_(*repository_, std::move(history)) {
     for (std::size_t level = 0; level < kLevels; ++level)
       lengths_[level] = level == 0 ? options.run_bytes : lengths_[level - 1] * options.runs_merged;
     for (std::size_t level = 0; level < kLevels; ++level)
       tasks_[level] = start_task("runs", std::bind_front(&RunMaker::keep_making, this, level));
+    from_memory_ = start_task("runs", std::bind_front(&RunMaker::keep_making_from_memory, this));
   }
 
   void on_stored(ByteView records, Lsn start) override {
     if (!repository_->writes_frames()) return;
     for (const Stretch stretch : Stretch{start, start + records.size()}.split(lengths_.front())) {
       Result<Bytes> list = list_changes(records, start, stretch);
+      if (!list) return;
+      list->shrink_to_fit();
+      Held held{stretch, *std::move(list)};
       const MutexLock lock(mutex_);
-      if (!list || held_bytes_ >= kMostHeldBytes + kMiB) return;
-      Held held{stretch, list->size()};
-      if (held_bytes_ + list->capacity() <= kMostHeldBytes) held.list = *std::move(list);
+      if (held_bytes_ + held.memory_bytes() > kMostHeldBytes) return;
       held_bytes_ += held.memory_bytes();
       held_.emplace(stretch.from, std::move(held));
     }
@@ -45,24 +53,58 @@ class RunMaker final : public ArchiveFollower {
     if (!repository_->writes_frames()) return;
     Lsn unknown = Lsn::max();
     begun_.compare_exchange_strong(unknown, end);
-    ready_.front().raise(end);
+    archived_.raise(end);
   }
 
  private:
   struct Held {
     Stretch stretch;
-    std::size_t list_bytes;
-    std::optional<Bytes> list;  // Unless there was no memory for it.
+    Bytes list;
 
-    [[nodiscard]] std::size_t memory_bytes() const {
-      return 2 * sizeof *this + (list ? list->capacity() : 0);
-    }
+    [[nodiscard]] std::size_t memory_bytes() const { return 2 * sizeof *this + list.size(); }
   };
 
+  // These add little to the log's bytes, and wait for nothing: one that is missed costs all of its log again.
+  void keep_making_from_memory(const std::stop_token& stop) {
+    const std::uint64_t length = lengths_.front();
+    if (!archived_.wait(Lsn(1), kNever, stop)) return;
+    for (Lsn next = round_down(begun_, length); !stop.stop_requested();) {
+      ready_.front().raise(next);
+      if (!archived_.wait(next + length, kNever, stop)) return;
+      const std::vector<Stretch> due = Stretch{next, round_down(archived_.get(), length)}.split(length);
+      (void)parallel_for("runs", kShortestAtOnce, due.size(), [&](std::size_t i) -> Result<> {
+        make_from_memory(due[i], stop);
+        return {};
+      });
+      next = due.back().to;
+    }
+  }
+
+  void make_from_memory(Stretch stretch, const std::stop_token& stop) {
+    std::vector<Bytes> lists;
+    std::uint64_t log_bytes = 0;
+    std::uint64_t memory_bytes = 0;
+    MutexLock lock(mutex_);
+    for (auto one = held_.lower_bound(stretch.from); one != held_.end() && one->first < stretch.to;
+         one = held_.erase(one)) {
+      log_bytes += one->second.stretch.bytes();
+      memory_bytes += one->second.memory_bytes();
+      lists.push_back(std::move(one->second.list));
+    }
+    lock.unlock();
+    Run run = new_run(stretch);
+    const bool stored = log_bytes == stretch.bytes() && require_room(stretch, stop) &&
+                        run.append(merge_changes(std::move(lists)), stop) && run.store_head(stop);
+    lock.lock();
+    held_bytes_ -= memory_bytes;
+    if (stored) made_from_memory_.insert(stretch.from);
+  }
+
+  // All other runs are made from what the repository holds, with what the archive leaves of its link.
   void keep_making(std::size_t level, const std::stop_token& stop) {
     const std::uint64_t length = lengths_[level];
     if (!ready_[level].wait(Lsn(1), kNever, stop)) return;
-    const Lsn begun(begun_.load().offset() / length * length);
+    const Lsn begun = round_down(begun_, length);
     Lsn next(begun.offset() - std::min(begun.offset(), kRunsTakenOver * length));
     std::vector<RunName> made;
     persist({next, begun}, stop, [&]() -> Result<> {
@@ -70,16 +112,10 @@ class RunMaker final : public ArchiveFollower {
       return {};
     });
     while (!stop.stop_requested() && ready_[level].wait(next + length, kNever, stop)) {
-      const std::vector<Stretch> due =
-          Stretch{next, Lsn(ready_[level].get().offset() / length * length)}.split(length);
-      (void)parallel_for("runs", level == 0 ? kShortestAtOnce : 1, due.size(),
-                         [&](std::size_t i) -> Result<> {
-                           if (std::ranges::find(made, due[i], &RunName::stretch) == made.end())
-                             persist(due[i], stop, [&] { return make(level, due[i], stop); });
-                           return {};
-                         });
-      next = due.back().to;
-      if (level == 0) take_held({Lsn(), next});
+      const Stretch due{next, next + length};
+      if (std::ranges::find(made, due, &RunName::stretch) == made.end())
+        persist(due, stop, [&] { return make(level, due, stop); });
+      next = due.to;
       if (level + 1 < kLevels) ready_[level + 1].raise(next);
     }
   }
@@ -100,18 +136,31 @@ class RunMaker final : public ArchiveFollower {
   }
 
   Result<> make(std::size_t level, Stretch stretch, const std::stop_token& stop) {
-    Run run{repository_.get(), RunName::on(archive_.history(), stretch)};
+    if (const MutexLock lock(mutex_); level == 0 && made_from_memory_.erase(stretch.from) != 0) return {};
+    TRY(require_room(stretch, stop));
+    Run run = new_run(stretch);
     if (level == 0) {
-      TRY(append_log(run, stop));
+      TRY(run.append(TRY(changes_in_archive(archive_, stretch, kChunksAtOnce, stop, leftover_.get())), stop));
     } else {
-      TRY(merge_runs(TRY(load(stretch.split(lengths_[level - 1]), stop)), run, stop));
+      TRY(merge_runs(TRY(load(stretch.split(lengths_[level - 1]), stop)), run, stop, leftover_.get()));
     }
     return run.store_head(stop);
   }
 
+  // The last room is for the log and for backups.
+  [[nodiscard]] Result<> require_room(Stretch stretch, const std::stop_token& stop) const {
+    if (TRY(repository_->store().free_bytes(stop)) >= spared_bytes_ + stretch.bytes()) return {};
+    TRY(fault_point("runs.no_room"));
+    return fail(ErrorCode::kDiskFull, "the repository has no room for runs");
+  }
+
+  [[nodiscard]] Run new_run(Stretch stretch) const {
+    return {repository_.get(), RunName::on(archive_.history(), stretch)};
+  }
+
   Result<Runs> load(const std::vector<Stretch>& stretches, const std::stop_token& stop) const {
     Runs runs(stretches.size());
-    TRY(parallel_for("runs", runs.size(), runs.size(), [&](std::size_t i) -> Result<> {
+    TRY(parallel_for("runs", kHeadsAtOnce, runs.size(), [&](std::size_t i) -> Result<> {
       runs[i] = std::make_shared<Run>(
           TRY(Run::load(*repository_, RunName::on(archive_.history(), stretches[i]), stop)));
       return {};
@@ -119,80 +168,30 @@ class RunMaker final : public ArchiveFollower {
     return runs;
   }
 
-  Result<> append_log(Run& run, const std::stop_token& stop) {
-    MutexLock lock(mutex_);
-    const std::uint64_t bytes = std::min(memory_for(run.name.stretch), kMostWorkingBytes);
-    if (!made_.wait(lock, stop,
-                    [&]() REQUIRES(mutex_) { return working_bytes_ + bytes <= kMostWorkingBytes; }))
-      return fail(ErrorCode::kStopped, "stopped");
-    working_bytes_ += bytes;
-    lock.unlock();
-    Result<> stored = [&]() -> Result<> {
-      return run.append(TRY(changes_in(run.name.stretch, stop)), stop);
-    }();
-    lock.lock();
-    working_bytes_ -= bytes;
-    made_.notify_all();
-    return stored;
-  }
-
-  // Its lists, before and after their merge. Log that was never seen may be all list.
-  std::uint64_t memory_for(Stretch stretch) const REQUIRES(mutex_) {
-    std::uint64_t list_bytes = stretch.bytes();
-    std::uint64_t to_read = stretch.bytes();
-    for (const auto& [from, held] :
-         std::ranges::subrange(held_.lower_bound(stretch.from), held_.lower_bound(stretch.to))) {
-      list_bytes = list_bytes - held.stretch.bytes() + held.list_bytes;
-      if (held.list) to_read -= held.stretch.bytes();
-    }
-    return 2 * list_bytes + (to_read == 0 ? 0 : kReadingBytes);
-  }
-
-  Result<Bytes> changes_in(Stretch stretch, const std::stop_token& stop) {
-    std::vector<Held> held = take_held(stretch);
-    held.push_back({{stretch.to, stretch.to}, 0, Bytes()});
-    std::vector<Bytes> lists;
-    for (Lsn next = stretch.from; auto& [covered, bytes, list] : held) {
-      if (!list) continue;
-      if (next < covered.from)
-        lists.push_back(TRY(changes_in_archive(archive_, {next, covered.from}, kChunksAtOnce, stop)));
-      lists.push_back(*std::move(list));
-      next = covered.to;
-    }
-    return merge_changes(std::move(lists));
-  }
-
-  std::vector<Held> take_held(Stretch stretch) {
-    std::vector<Held> taken;
-    const MutexLock lock(mutex_);
-    for (auto one = held_.lower_bound(stretch.from); one != held_.end() && one->first < stretch.to;
-         one = held_.erase(one)) {
-      held_bytes_ -= one->second.memory_bytes();
-      taken.push_back(std::move(one->second));
-    }
-    return taken;
-  }
-
   const std::shared_ptr<Repository> repository_;
+  const std::shared_ptr<Leftover> leftover_;
+  const std::uint64_t spared_bytes_;
   ChunkFinder archive_;
   std::array<std::uint64_t, kLevels> lengths_{};
+  Watermark archived_;
   std::array<Watermark, kLevels> ready_;  // What each level is made from is there up to here.
   std::atomic<Lsn> begun_{Lsn::max()};    // How far the archive reached at first.
 
   Mutex mutex_;
   std::map<Lsn, Held> held_ GUARDED_BY(mutex_);
   std::uint64_t held_bytes_ GUARDED_BY(mutex_) = 0;
-  std::uint64_t working_bytes_ GUARDED_BY(mutex_) = 0;
-  CondVar made_;
+  std::set<Lsn> made_from_memory_ GUARDED_BY(mutex_);  // Until keep_making() has passed them.
 
   std::array<Task, kLevels> tasks_;  // A long merge must not hold up the short ones.
+  Task from_memory_;
 };
 
 }  // namespace
 
 std::shared_ptr<ArchiveFollower> start_making_runs(std::shared_ptr<Repository> repository, History history,
-                                                   const ArchiveOptions& options) {
-  return std::make_shared<RunMaker>(std::move(repository), std::move(history), options);
+                                                   const ArchiveOptions& options,
+                                                   std::shared_ptr<Leftover> leftover) {
+  return std::make_shared<RunMaker>(std::move(repository), std::move(history), options, std::move(leftover));
 }
 
 }  // namespace tideline::repo

@@ -3,8 +3,6 @@
 namespace tideline::repo {
 namespace {
 
-constexpr std::size_t kRequestsAtOnce = 32;
-
 std::uint64_t end_of(const PageRange& range) { return number_of(range.first) + range.count; }
 
 // What one part has of the wanted pages.
@@ -23,7 +21,8 @@ struct PartRead {
 
   Result<Bytes> list(FetchCache& cache, const std::stop_token& stop) const {
     const auto fetch = [&]() -> Result<OpenPart> {
-      return OpenPart::of(TRY(StoredObject::open(*run->repository, key(), stop, part->directory_bytes)));
+      return OpenPart::of(
+          TRY(StoredObject::open(*run->repository, cache.link(), key(), stop, part->directory_bytes)));
     };
     const auto open = part->held ? part->held : TRY(cache.get<OpenPart>(key(), fetch, stop));
     Bytes found;
@@ -53,7 +52,8 @@ struct PartRead {
 }  // namespace
 
 Result<Bytes> read_changes(const Runs& runs, std::span<const PageRange> pages, FetchCache& cache,
-                           const std::stop_token& stop, std::shared_ptr<const Run>* spoiled) {
+                           const std::stop_token& stop, std::shared_ptr<const Run>* spoiled,
+                           std::size_t requests_at_once) {
   std::vector<PartRead> reads;
   for (const auto& run : runs) {
     auto part = run->parts.begin();
@@ -71,7 +71,7 @@ Result<Bytes> read_changes(const Runs& runs, std::span<const PageRange> pages, F
   std::vector<Bytes> lists(reads.size());
   std::atomic<const PartRead*> failed = nullptr;
   const Result<> read =
-      parallel_for("read-runs", kRequestsAtOnce, reads.size(), [&](std::size_t i) -> Result<> {
+      parallel_for("read-runs", requests_at_once, reads.size(), [&](std::size_t i) -> Result<> {
         Result<Bytes> list = reads[i].list(cache, stop);
         if (!list && is_about_contents(list.error())) failed = &reads[i];
         lists[i] = TRY(std::move(list));

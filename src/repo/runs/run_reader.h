@@ -11,7 +11,8 @@ using Runs = std::vector<std::shared_ptr<const Run>>;
 // The list of what all of them did to some sorted pages. If one is lost or damaged, it says which.
 [[nodiscard]] Result<Bytes> read_changes(const Runs& runs, std::span<const PageRange> pages,
                                          FetchCache& cache, const std::stop_token& stop,
-                                         std::shared_ptr<const Run>* spoiled = nullptr);
+                                         std::shared_ptr<const Run>* spoiled = nullptr,
+                                         std::size_t requests_at_once = 32);
 
 // Past the last page that they change.
 [[nodiscard]] std::uint64_t page_count_of(const Runs& runs);

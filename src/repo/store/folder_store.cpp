@@ -23,6 +23,9 @@ constexpr std::size_t kSmallFileBytes = 128 * kKiB;  // Not worth allocating bef
 constexpr std::size_t kMaxRememberedFolders = 1024;
 constexpr std::size_t kUploadNonceBytes = 8;
 constexpr int kLooksAtAName = 3;  // One that stays listed and leads nowhere is a broken link.
+// Large objects are bulk work. Small ones must not pass for cache misses: they are slower beside the archive,
+// and the device would shut its window on the archive for their sake.
+constexpr Urgency kUnawaited = Urgency::kUpkeep;
 
 std::atomic<std::size_t> abandoned_calls = 0;
 
@@ -58,7 +61,8 @@ std::invoke_result_t<Work> abandonable(const std::stop_token& stop, Work work) {
 // The blocking calls.
 class Folder {
  public:
-  Folder(Path root, Urgency read_urgency) : root_(std::move(root)), read_urgency_(read_urgency) {}
+  Folder(Path root, Urgency read_urgency)
+      : root_(std::move(root)), read_urgency_(read_urgency == Urgency::kBulk ? kUnawaited : read_urgency) {}
 
   Result<> create() {
     TRY(fault_point("repo.store"));
@@ -179,6 +183,12 @@ class Folder {
     return 0;
   }
 
+  [[nodiscard]] Result<std::uint64_t> free_bytes() const {
+    const Result<DiskSpace> disk = disk_space(root_);
+    if (!disk) return unmounted();
+    return disk->free_bytes;
+  }
+
   Result<> sweep(WallTime before) {
     for (const std::string& name : TRY(names_in(root_ / kIncoming))) {
       WallTime::rep began = 0;
@@ -207,7 +217,8 @@ class Folder {
   }
 
   static Result<> write(const Path& path, const Blob& contents, Pace pace) {
-    const File file = TRY(File::open(path, {.create = true, .exclusive = true, .direct = true}));
+    const File file =
+        TRY(File::open(path, {.create = true, .exclusive = true, .urgency = kUnawaited, .direct = true}));
     const ByteView padded = view_of(contents.padded_span());
     if (padded.size() > kSmallFileBytes) file.expect_size(padded.size());
     TRY(transfer_in_steps(padded.size(), pace, [&](std::size_t offset, std::size_t bytes) {
@@ -297,6 +308,9 @@ class FolderStore final : public Store {
     return abandonable(stop, [keys = std::vector(keys.begin(), keys.end()), folder = folder_] {
       return folder->remove(keys);
     });
+  }
+  Result<std::uint64_t> free_bytes(const std::stop_token& stop) override {
+    return abandonable(stop, [folder = folder_] { return folder->free_bytes(); });
   }
   Result<> sweep(WallTime before, const std::stop_token& stop) override {
     return abandonable(stop, [before, folder = folder_] { return folder->sweep(before); });

@@ -53,6 +53,7 @@ struct ArchiveOptions {
   std::size_t batches_in_stream = 900;
   std::uint64_t run_bytes = 64 * kMiB;  // Of log, for each of the shortest runs.
   std::uint64_t runs_merged = 32;       // Into one of the next length.
+  std::uint64_t room_for_runs = kGiB;   // A folder gets a run only while this and the run's length are free.
   // Whether a commit's summary shows a change so large that `tideline log` should find it quickly. Optional.
   bool (*is_large)(ByteView summary) = nullptr;
 };

@@ -191,9 +191,9 @@ Result<> Repository::accept_identity(ByteView identity) {
   const std::lock_guard lock(shared_->mutex);
   if (proof.empty() != shared_->options.key.empty()) {
     return fail(ErrorCode::kDenied, "the repository {} is {}", url(),
-                proof.empty()
-                    ? "not encrypted, but a key was given; drop repo_key_file, or use a new repository"
-                    : "encrypted; name the file that holds its key in repo_key_file");
+                proof.empty() ? "not encrypted, but a key was given; drop repo_key_file, and add an "
+                                "encrypted place as `second_repo`"
+                              : "encrypted; name the file that holds its key in repo_key_file");
   }
   if (shared_->codec) {
     if (identity == shared_->identity) return {};
@@ -202,7 +202,9 @@ Result<> Repository::accept_identity(ByteView identity) {
   }
   Bytes master_key = proof.empty() ? Bytes() : stretch_key(shared_->options.key, salt);
   if (!proof.empty() && proof != proof_of(master_key, shard_id)) {
-    return fail(ErrorCode::kDenied, "wrong key for the repository {}; use the key that it was created with",
+    return fail(ErrorCode::kDenied,
+                "wrong key for the repository {}; use the key that it was created with. To change keys, add "
+                "a new place as `second_repo`",
                 url());
   }
   shared_->identity = identity;
@@ -217,6 +219,8 @@ Result<const Codec*> Repository::codec(const std::stop_token& stop) {
   const std::lock_guard lock(shared_->mutex);
   return shared_->codec.get();
 }
+
+Result<std::string> Repository::shard_id(const std::stop_token& stop) { return TRY(codec(stop))->shard_id(); }
 
 // An unmounted disk looks just like an empty one, so nothing counts as absent without this check.
 Result<> Repository::confirm_present(const std::stop_token& stop) {

@@ -125,6 +125,10 @@ class Store {
   }
   // remove_all() for what may as well stay. After a denial it does not ask again for a while.
   [[nodiscard]] Result<Removal> tidy(std::span<const std::string> keys, const std::stop_token& stop);
+  // A bucket has no limit that it would tell.
+  [[nodiscard]] virtual Result<std::uint64_t> free_bytes(const std::stop_token& /*stop*/) {
+    return UINT64_MAX;
+  }
   virtual void use_credentials(const S3Options& /*options*/) {}
   // Clears away what uploads that began before `before` and never finished have left behind.
   [[nodiscard]] virtual Result<> sweep(WallTime before, const std::stop_token& stop) = 0;

@@ -21,14 +21,52 @@ Value identify_row(const Call& call) {
   return call.keep(key.append(bytes_of(checksum)));
 }
 
+// Of the row with this table's oid and this key: `LIFE:WRITE`, and `:first` if that write found no trace of
+// the key. Volatile, since it takes a snapshot of its own.
+Value describe_version(const Call& call) {
+  Runtime& runtime = call.environment().session();
+  const Table* const table = runtime.catalog().find_table(call.oid(0));
+  const Index* const primary = table != nullptr ? table->primary_key() : nullptr;
+  if (primary == nullptr || primary->parts.size() != call.args.size() - 1) return {};
+  Bytes key;
+  for (std::size_t at = 1; const KeyPart& part : primary->parts)
+    append_key(part.type, call[at++], part.order, key);
+  txn::Transaction& transaction = runtime.transaction;
+  txn::Row row;
+  if (!must(transaction.get(must(transaction.snapshot()), table->tree, key, row, txn::Fetch::kKeys)))
+    return {};
+  const txn::RowHeader& header = row.header;
+  return call.keep(fmt::format("{}:{}.{}.{}{}", header.life, std::to_underlying(header.writer),
+                               PageNumber{header.undo.page}, int{header.undo.offset},
+                               header.has(txn::RowHeader::kFirst) ? ":first" : ""));
+}
+
+// For `tideline salvage`, which must tell an update from a deletion and an insertion.
+ExprPtr version_column(const Relation& relation, const std::function<ExprPtr(std::size_t)>& reference) {
+  static const Function function{.name = "TIDELINE_VERSION",
+                                 .result = TypeId::kText,
+                                 .body = describe_version,
+                                 .volatility = Volatility::kVolatile};
+  Expr call{.kind = ExprKind::kCall, .type = TypeId::kText, .function = &function};
+  call.args.push_back(relation.has_tableoid()
+                          ? reference(relation.visible_columns())
+                          : make_constant(TypeId::kOid, Value::integer(relation.table->oid)));
+  for (const KeyPart& part : relation.table->primary_key()->parts)
+    call.args.push_back(reference(part.column));
+  return finish(std::move(call));
+}
+
 }  // namespace
 
 ExprPtr system_column(const QueryScope& scope, Relation& relation, std::string_view name, bool is_outer,
                       const std::function<ExprPtr(std::size_t column)>& reference) {
   static const Function function{.name = "CTID", .result = kTid, .body = identify_row, .strict = false};
   if (name == "xmax" && relation.xmax && !is_outer) return make_column(TypeId::kOid, *relation.xmax);
-  if (name != "ctid" || relation.table == nullptr) return nullptr;
+  if (relation.table == nullptr) return nullptr;
   const Index* key = relation.table->primary_key();
+  if (name == "tideline_version" && key != nullptr && scope.planning.view_recorder == nullptr)
+    return version_column(relation, reference);
+  if (name != "ctid") return nullptr;
   if ((key == nullptr && relation.xmax) || scope.planning.view_recorder != nullptr)
     throw unsupported("ctid in a view, or of a new row without a primary key,");
   Expr call{.kind = ExprKind::kCall, .type = kTid, .function = &function};

@@ -1,0 +1,37 @@
+// Where a node last found the shard's repository. Once `repo` has changed, nothing else says where that was.
+#pragma once
+
+#include "node/config/config.h"
+#include "runtime/sync.h"
+
+namespace tideline {
+
+// Thread-safe.
+class LastPlace {
+ public:
+  struct Place {
+    std::string url;
+    std::string s3_endpoint;
+    bool operator==(const Place&) const = default;
+  };
+
+  // Without a note in the data folder, it is the place that the settings name.
+  explicit LastPlace(const Config& config);
+
+  [[nodiscard]] Place get() const;
+  [[nodiscard]] bool is_configured() const { return get() == configured_; }
+  // The repository is where the settings say.
+  void confirm();
+  // An operator has declared the repository lost.
+  void forget();
+
+ private:
+  const Path file_;
+  const Place configured_;
+  const std::optional<Place> noted_at_start_;
+  std::atomic<bool> outdated_ = false;
+  Mutex writing_;
+  std::optional<Place> noted_ GUARDED_BY(writing_) = noted_at_start_;
+};
+
+}  // namespace tideline
