@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What a start, a failover, a rewind or a rollback read on a sparse shard of 2 TiB, and how long they take.
+"""What a start, a failover and a rewind read on a sparse shard of 2 TiB, and how long they take.
 
 Real rows lie scattered among holes, and every page has a version. Each node takes a 500th of `--gib` on
 disk, and three times its rows. It needs the program `tree_ballast`, which is built on request.
@@ -14,7 +14,6 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from itertools import pairwise
 from pathlib import Path
 
 import tools
@@ -22,7 +21,6 @@ from shards import Tideline, sql
 
 ROWS_A_PAGE = 8
 TOTAL = "SELECT count(*), sum(balance) FROM accounts"
-WRITE = "UPDATE accounts SET balance = 100 WHERE id = 1 RETURNING id"
 
 
 def wait_until(holds: Callable[[], object], seconds: float = 600) -> None:
@@ -97,34 +95,12 @@ class Sparse(Tideline):
         old = self.primary()
         with self.measuring("divergence and failover"):
             self.diverge_and_kill(old)
-            wait_until(lambda: sql(self.conninfo(), WRITE, check=False))
+            write = "UPDATE accounts SET balance = 100 WHERE id = 1 RETURNING id"
+            wait_until(lambda: sql(self.conninfo(), write, check=False))
         with self.measuring("rejoin"):
             self.restart(old)
             wait_until(lambda: old in self.serving())
         print(json.dumps(self.rejoin_detail(old)))
-
-    def measure_rollback(self) -> None:
-        """The mistake changes every page that holds rows."""
-        self.run("cluster", "up")
-        conninfo = self.conninfo()
-        self.run("backup", "create")
-        self.run("restore-point", "before")
-        sql(conninfo, "UPDATE accounts SET balance = 0")
-        saved_at = [time.time()]
-        with self.measuring("rollback"):
-            command = ["tideline", "rollback", "--to-name", "before", "--yes", "--dir", str(self.dir)]
-            with subprocess.Popen(command) as rollback:
-                while rollback.poll() is None:
-                    if sql(conninfo, WRITE, check=False):
-                        saved_at.append(time.time())
-                    time.sleep(0.1)
-            wait_until(lambda: sql(conninfo, WRITE, check=False))
-            saved_at.append(time.time())
-            wait_until(lambda: len(self.serving()) == len(self.names()))
-        outage = max(later - earlier for earlier, later in pairwise(saved_at))
-        print(json.dumps({"primary": self.primary(), "seconds_without_writes": round(outage, 1)}))
-
-    def check_rows(self) -> None:
         rows = self.args.pages * ROWS_A_PAGE
         for name in self.names():
             if sql(self.conninfo(name), TOTAL) != f"{rows}|{100 * rows}":
@@ -138,7 +114,6 @@ def main() -> None:
     parser.add_argument("--pages", type=int, default=160_000, help="that hold rows")
     parser.add_argument("--run", type=int, default=8, help="of those that lie side by side, up to 31")
     parser.add_argument("--diverge-seconds", type=float, default=3)
-    parser.add_argument("--rollback", action="store_true", help="measure that, after a backup of all pages")
     parser.add_argument("--cache-mb", type=int, default=256)
     parser.add_argument("--standbys", type=int, default=2)
     parser.add_argument("--set", action="append", default=[], metavar="SETTING=VALUE")
@@ -151,11 +126,7 @@ def main() -> None:
         shard = Sparse(args)
         try:
             shard.make()
-            if args.rollback:
-                shard.measure_rollback()
-            else:
-                shard.measure()
-            shard.check_rows()
+            shard.measure()
         finally:
             shard.down()
 

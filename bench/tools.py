@@ -77,15 +77,6 @@ def peak_memory(pid: int) -> int:
     return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) * 1024
 
 
-def resident_memory(pids: list[int]) -> int:
-    """The bytes of those of the processes that still run."""
-    pages = 0
-    for pid in pids:
-        with suppress(OSError):
-            pages += int(Path(f"/proc/{pid}/statm").read_text().split()[1])
-    return pages * os.sysconf("SC_PAGE_SIZE")
-
-
 def processor_s(pids: list[int]) -> float:
     """What those of the processes that still run have used."""
     ticks = 0

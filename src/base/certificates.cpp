@@ -96,16 +96,6 @@ struct Draft {
     std::string text = TRY(signed_text(certificate.get(), issuer_key));
     return Identity{std::move(text), text_of(key_text)};
   }
-
-  // For a server and a client.
-  Result<Identity> issue(const Identity& authority) const {
-    const auto [issuer, issuer_key] = TRY(open_authority(authority));
-    TRY(extend(issuer.get(), NID_basic_constraints, "critical,CA:FALSE"));
-    TRY(extend(issuer.get(), NID_key_usage, "critical,digitalSignature"));
-    TRY(extend(issuer.get(), NID_ext_key_usage, "serverAuth,clientAuth"));
-    TRY(extend(issuer.get(), NID_authority_key_identifier, "keyid"));
-    return sign(issuer.get(), issuer_key.get());
-  }
 };
 
 Result<std::string> alternative_names(const std::vector<std::string>& hosts) {
@@ -138,22 +128,16 @@ Result<Identity> make_authority(const std::string& name) {
 
 Result<Identity> issue_certificate(const Identity& authority, const std::string& name,
                                    const std::vector<std::string>& hosts) {
+  const auto [issuer, issuer_key] = TRY(open_authority(authority));
   const Draft draft;
   TRY(draft.describe(name));
-  TRY(draft.extend(nullptr, NID_subject_alt_name, TRY(alternative_names(hosts))));
-  return draft.issue(authority);
-}
-
-Result<Identity> reissue_with_new_key(const Identity& authority, const std::string& certificate) {
-  const Certificate old = next_certificate(memory_of(certificate));
-  TRY(require(old != nullptr, "read the certificate"));
-  const Draft draft;
-  TRY(draft.describe("unnamed"));
-  X509_EXTENSION* hosts = X509_get_ext(old.get(), X509_get_ext_by_NID(old.get(), NID_subject_alt_name, -1));
-  TRY(require(hosts != nullptr && X509_add_ext(draft.certificate.get(), hosts, -1) == 1 &&
-                  X509_set_subject_name(draft.certificate.get(), X509_get_subject_name(old.get())) == 1,
-              "copy a certificate's names"));
-  return draft.issue(authority);
+  TRY(draft.extend(issuer.get(), NID_basic_constraints, "critical,CA:FALSE"));
+  TRY(draft.extend(issuer.get(), NID_key_usage, "critical,digitalSignature"));
+  TRY(draft.extend(issuer.get(), NID_ext_key_usage, "serverAuth,clientAuth"));
+  TRY(draft.extend(issuer.get(), NID_authority_key_identifier, "keyid"));
+  const std::string names = TRY(alternative_names(hosts));
+  TRY(draft.extend(issuer.get(), NID_subject_alt_name, names));
+  return draft.sign(issuer.get(), issuer_key.get());
 }
 
 Result<std::string> renew_certificate(const Identity& authority, const std::string& certificate) {

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "cli/commands.h"
-#include "cli/follow_flags.h"
 #include "cli/output.h"
 #include "cli/provision.h"
 #include "cli/restore.h"
@@ -29,7 +28,6 @@ struct UpFlags {
   std::string from_repo;
   TargetFlags target;
   DemandFlags demand;
-  FollowFlags follow;
   bool json = false;
 
   [[nodiscard]] std::uint64_t node_count() const {
@@ -39,7 +37,6 @@ struct UpFlags {
   [[nodiscard]] std::uint64_t first_port() const { return port == kUnset ? kDefaultPort : port; }
   [[nodiscard]] Settings all_settings() const {
     Settings all = settings;
-    if (follow.given()) all.insert(all.begin(), "repo=" + follow.url);
     if (!repo.empty()) all.push_back("repo=" + repo);
     return all;
   }
@@ -80,7 +77,7 @@ Result<> create(const LocalShard& shard, const UpFlags& flags) {
   Settings settings = settings_for("", flags.all_settings());
   settings.insert(settings.begin(), "repo=" + (shard.dir() / "repo").string());
   const Config own = TRY(Config::from_overrides(settings));
-  TRY(leave_for_registration(shard.dir(), TRY(flags.follow.check_repository(own))));
+  TRY(check_repository_is_free(own));
 
   const Path first_data = shard.dir() / "n1";
   if (!flags.from_repo.empty()) {
@@ -145,7 +142,7 @@ Result<ShardRecord> register_shard(const LocalShard& shard, const ShardLink& lin
   std::vector<Member> members;
   for (const std::string& name : shard.node_names())
     members.push_back(member_of(TRY(shard.node_config(name))));
-  return link.store().create(TRY(first_record(shard.dir(), link.config().shard, members)));
+  return link.store().create(ShardRecord::fresh(link.config().shard, members));
 }
 
 // Gives the members' names.
@@ -166,26 +163,12 @@ Result<std::vector<std::string>> start_all(const LocalShard& shard, const ShardL
               shard.dir().string());
 }
 
-Result<> change_delay(const ShardLink& link, const FollowFlags& follow) {
-  if (!follow.given() && follow.delay == FollowFlags::kUnset) return {};
-  const ShardRecord present = TRY(link.store().read(link.config().shard));
-  if (present.follows.empty())
-    return fail(ErrorCode::kInvalid, "this shard follows no other; leave out --follow and --delay");
-  if (follow.delay == FollowFlags::kUnset || follow.delay == present.follow_delay) return {};
-  ShardRecord changed = present;
-  changed.follow_delay = follow.delay;
-  TRY(link.store().swap(changed));
-  return {};
-}
-
 Result<> up(const UpFlags& flags) {
   if (flags.from_repo.empty() && flags.demand.given())
     return fail(ErrorCode::kInvalid, "--on-demand and --read-only need --from-repo URL");
   if (flags.from_repo.empty() && flags.origin() != UpFlags().origin()) {
     return fail(ErrorCode::kInvalid, "a restore target needs --from-repo URL");
   }
-  if (flags.follow.given() && !flags.from_repo.empty())
-    return fail(ErrorCode::kInvalid, "give only one of --follow and --from-repo");
   const LocalShard shard(flags.dir);
   if (!shard.exists()) {
     if (path_exists(shard.dir() / kShardFile)) {
@@ -199,7 +182,6 @@ Result<> up(const UpFlags& flags) {
   TRY(shard.exists() ? reconfigure(shard, flags) : create(shard, flags));
   const ShardLink link = TRY(ShardLink::open(ShardChoice{.dir = flags.dir}));
   const std::vector<std::string> names = TRY(start_all(shard, link));
-  TRY(change_delay(link, flags.follow));
   lock = File();
 
   const Json report = status_report(link, TRY(link.await_serving(names)));
@@ -260,7 +242,6 @@ void add_up(Command cluster) {
       .option("--from-repo URL", flags.from_repo, "Make the new shard by restoring from this repository");
   add_target_options(command, flags.target);
   flags.demand.add_options(command);
-  flags.follow.add_options(command);
   command.json(flags.json).run([&flags] { return up(flags); });
 }
 

@@ -9,15 +9,12 @@ void add_serve_command(Command program);
 void add_init_command(Command program);
 void add_cluster_commands(Command program);
 void add_status_command(Command program);
-void add_promote_command(Command program);
 void add_role_commands(Command program);    // switchover, failover, pause, resume
 void add_backup_commands(Command program);  // backup ...
 void add_backup_report_commands(Command backup);
 void add_restore_commands(Command program);  // restore, restore-point
 void add_repair_commands(Command program);   // rewind, resync, discarded
 void add_member_commands(Command program);   // node ...
-void add_follow_command(Command program);
-void add_restart_command(Command program);
 void add_log_command(Command program);
 void add_rollback_command(Command program);
 void add_salvage_command(Command program);

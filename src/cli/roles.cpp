@@ -63,8 +63,7 @@ Result<> failover(const Flags& flags) {
 // heard of it when this returns.
 Result<> set_paused(const Flags& flags, bool paused) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
-  const Survey survey = link.survey();
-  const std::vector<NodeView>& nodes = survey.nodes;
+  const std::vector<NodeView> nodes = link.survey().nodes;
   TRY(link.store().update(link.config().shard, [&](ShardRecord& record) -> Result<> {
     // A write could make an etcd that has gone back in time look current.
     for (const NodeView& node : nodes) {
@@ -83,8 +82,7 @@ Result<> set_paused(const Flags& flags, bool paused) {
   if (flags.json) {
     print_json({{"paused", paused}});
   } else {
-    fmt::print("{} is {}.\n", survey.follows() ? "Replay" : "Automatic failover",
-               paused ? "off until `tideline resume`" : "on");
+    fmt::print("Automatic failover is {}.\n", paused ? "off until `tideline resume`" : "on");
   }
   return {};
 }

@@ -177,12 +177,6 @@ Result<Member> ShardKit::write_node(const NodePlace& node, const Settings& setti
   return member_of(config);
 }
 
-Result<Names> ShardKit::node_names() const {
-  Names nodes = TRY(list_directory(node_folder("")));
-  std::erase_if(nodes, [&](const std::string& name) { return !path_exists(node_folder(name) / kNodeFile); });
-  return nodes;
-}
-
 Result<Names> ShardKit::renew_certificates() const {
   const Identity authority = TRY(read_identity(dir_ / secret_path("ca")));
   const std::string renewed_authority = TRY(renew_certificate(authority, authority.certificate));
@@ -195,7 +189,8 @@ Result<Names> ShardKit::renew_certificates() const {
     files[folder / secret_path("ca.crt")] = renewed_authority;
     return {};
   };
-  Names nodes = TRY(node_names());
+  Names nodes = TRY(list_directory(node_folder("")));
+  std::erase_if(nodes, [&](const std::string& name) { return !path_exists(node_folder(name) / kNodeFile); });
   for (const std::string& name : nodes) TRY(renew_in(node_folder(name)));
   TRY(renew_in(dir_));
   for (const auto& [path, text] : files) TRY(replace_file(path, text));

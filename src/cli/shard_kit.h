@@ -46,8 +46,6 @@ class ShardKit {
   // In every copy of shard.toml in this folder.
   [[nodiscard]] Result<> change_settings(const Settings& settings) const;
 
-  // Those that have a folder here.
-  [[nodiscard]] Result<Names> node_names() const;
   [[nodiscard]] Path shard_file() const;
   [[nodiscard]] Path node_folder(const std::string& name) const { return dir_ / "nodes" / name; }
 

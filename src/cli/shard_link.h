@@ -46,7 +46,6 @@ struct Survey {
 
   // The node that serves as primary on the newest timeline; null if none does.
   [[nodiscard]] const NodeView* primary() const;
-  [[nodiscard]] bool follows() const { return record && !record->follows.empty(); }
   // Whether there may be a primary that this command cannot talk to.
   [[nodiscard]] bool primary_is_hidden() const;
   // The errors of these three say what to do next.

@@ -32,8 +32,7 @@ std::string conninfo_value(const std::string& text) {
 
 Json node_report(const ShardLink& link, const Survey& survey, const NodeView& node) {
   Json report = node.answers() ? node.status : Json{{"state", node.state()}, {"reason", node.silence}};
-  for (const char* inner : {"record", "timelines", "standbys", "slots", "subscriptions", "last_repo",
-                            "incarnation", "certificate_ends"})
+  for (const char* inner : {"record", "timelines", "standbys", "slots", "subscriptions", "last_repo"})
     report.erase(inner);
   for (const char* always : {"pid", "data_dir", "version", "flushed_lsn", "replayed_lsn", "last_rejoin",
                              "lag_bytes", "absent_bytes"}) {
@@ -48,8 +47,6 @@ Json node_report(const ShardLink& link, const Survey& survey, const NodeView& no
       if (standby.at("name") == node.member.name) report["lag_bytes"] = standby.at("lag_bytes");
     }
   }
-  if (const Json follow = report.value("follow", Json()); follow.is_object())
-    report["lag_bytes"] = follow.at("lag_bytes");
   if (const auto& local = link.local()) {
     if (const auto pid = local->process(node.member.name).pid()) report["pid"] = *pid;
     if (const auto config = local->node_config(node.member.name)) report["data_dir"] = config->data_dir;
@@ -173,19 +170,6 @@ void add_repository(Json& report, const Config& config, const NodeView* primary)
   }
 }
 
-// By the node that is furthest behind.
-Json follow_report(const Survey& survey) {
-  if (!survey.follows()) return {};
-  Json lag;
-  for (const NodeView& node : survey.nodes) {
-    if (node.serves() && node.status.at("follow").is_object())
-      lag = std::max(lag, node.status.at("follow").at("lag_seconds"));
-  }
-  return {{"url", survey.record->follows},
-          {"delay_seconds", survey.record->follow_delay / 1s},
-          {"lag_seconds", lag}};
-}
-
 Json shard_report(const ShardLink& link, const Survey& survey) {
   const NodeView* primary = survey.primary();
   const auto highest = [&](const char* field) {
@@ -202,10 +186,9 @@ Json shard_report(const ShardLink& link, const Survey& survey) {
       {"timelines", primary != nullptr ? primary->status.at("timelines") : Json::array()},
       {"sync_set", record.sync_set},
       {"paused", record.paused},
-      {"follows", follow_report(survey)},
       {"durability", survey.nodes.size() == 1 ? "one node alone" : "the primary and one synchronous standby"},
-      {"conninfo", conninfo(link.config(), survey.nodes) +
-                       (survey.follows() ? "" : " target_session_attrs=read-write") + " connect_timeout=5"},
+      {"conninfo",
+       conninfo(link.config(), survey.nodes) + " target_session_attrs=read-write connect_timeout=5"},
       {"saved_lsn", highest("saved_lsn")},
       {"archived_lsn", highest("archived_lsn")},
       {"archive_delay_seconds", primary != nullptr ? primary->status.at("archive_delay_seconds") : Json()},
@@ -236,24 +219,6 @@ Json line_of_shard(const std::string& name, const ShardRecord& record) {
           {"problems", nullptr}};
 }
 
-// Without that shard's credentials, a refusal is the only sign of life. It must not get this shard's token.
-bool primary_runs(Config stranger, const ShardRecord& record) {
-  stranger.admin_token.value = "none";
-  const Result<ShardLink> link = ShardLink::open(std::move(stranger));
-  const Member* primary = record.member(record.primary);
-  return link && primary != nullptr && !record.electing() && link->look_at(*primary).mistrust;
-}
-
-Result<> require_none_dead(const Json& lines) {
-  std::vector<std::string> dead;
-  for (const Json& line : lines) {
-    if (line.at("dead") == true) dead.push_back(printable(line.at("shard").get<std::string>()));
-  }
-  if (dead.empty()) return {};
-  return fail(ErrorCode::kUnavailable, "no primary answers in {}; run `tideline status` there",
-              fmt::join(dead, ", "));
-}
-
 // Other shards have other credentials, and perhaps another etcd, so their nodes are heard only if `--also`
 // names them.
 Result<Json> all_shards(const ShardLink& own, const std::vector<std::string>& other_files) {
@@ -269,7 +234,6 @@ Result<Json> all_shards(const ShardLink& own, const std::vector<std::string>& ot
     ids[index] = survey.record ? survey.record->id : "";
     line["nodes"] = survey.nodes.size();
     line["serving"] = std::ranges::count_if(survey.nodes, &NodeView::serves);
-    line["dead"] = survey.primary() == nullptr;
     line["problems"] = status_report(links[index], survey).at("problems");
     return {};
   }));
@@ -279,15 +243,9 @@ Result<Json> all_shards(const ShardLink& own, const std::vector<std::string>& ot
     if (named_before) lines.erase(lines.begin() + static_cast<std::ptrdiff_t>(index));
   }
   // If etcd is away, the first line says so.
-  std::vector<ShardRecord> others = own.store().list().value_or(std::vector<ShardRecord>());
-  std::erase_if(others, [&](const ShardRecord& record) { return std::ranges::count(ids, record.id) > 0; });
-  const std::size_t named = lines.size();
-  lines.resize(named + others.size());
-  TRY(parallel_for("status", kShardsAtOnce, others.size(), [&](std::size_t index) -> Result<> {
-    Json& line = lines[named + index] = line_of_shard(others[index].name, others[index]);
-    line["dead"] = !primary_runs(own.config(), others[index]);
-    return {};
-  }));
+  for (const ShardRecord& record : own.store().list().value_or(std::vector<ShardRecord>())) {
+    if (std::ranges::count(ids, record.id) == 0) lines.push_back(line_of_shard(record.name, record));
+  }
   std::ranges::stable_sort(lines, {}, [](const Json& line) { return line.at("shard").get<std::string>(); });
   return Json(lines);
 }
@@ -303,9 +261,7 @@ std::string draw_all_shards(const Json& lines) {
       if (line.at("paused")) notes.emplace_back("Automatic failover is paused.");
     }
     const std::string more = notes.size() > 1 ? fmt::format(" (and {} more)", notes.size() - 1) : "";
-    table.add({printable(line.at("shard").get<std::string>()),
-               line.at("dead") == true ? paint(Colour::kRed, "DEAD") : line.at("primary").get<std::string>(),
-               line.at("timeline").dump(),
+    table.add({printable(line.at("shard").get<std::string>()), line.at("primary"), line.at("timeline").dump(),
                fmt::format("{}", fmt::join(line.at("sync_set").get<Names>(), ",")),
                fmt::format("{}/{}", line.at("serving").is_null() ? "?" : line.at("serving").dump(),
                            line.at("nodes").dump()),
@@ -330,8 +286,7 @@ Result<> status(const Flags& flags) {
     std::vector<std::string> names;
     for (const NodeView& node : link.survey().nodes) names.push_back(node.member.name);
     // While an election's winner replays, all nodes serve as standbys.
-    for (Survey seen;
-         (seen = TRY(link.await_serving(names, deadline))).primary() == nullptr && !seen.follows();
+    for (Survey seen; (seen = TRY(link.await_serving(names, deadline))).primary() == nullptr;
          sleep_for(50ms)) {
       if (now() > deadline) TRY(seen.require_primary());
     }
@@ -352,7 +307,6 @@ Result<> status(const Flags& flags) {
       print_json(*report);
     }
     if (std::fflush(stdout) != 0) break;
-    if (flags.all && !flags.watch) return require_none_dead(*report);
   } while (flags.watch && sleep_for(1s, interruption()));
   return {};
 }
@@ -391,7 +345,7 @@ void add_status_command(Command program) {
       .json(flags.json)
       .flag("--watch", flags.watch, "Refresh every second; with --json, one report a line")
       .option("--wait DURATION", flags.wait, "First wait until every node serves; fail if that takes longer")
-      .flag("--all", flags.all, "A line for each shard in etcd. Exits with 1 if one has no primary")
+      .flag("--all", flags.all, "A line for each shard in etcd")
       .option("--also FILE", flags.other_files,
               "With --all: another shard's settings, so that its nodes are asked too")
       .run([&flags] { return status(flags); });

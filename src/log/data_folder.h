@@ -31,7 +31,6 @@ inline constexpr const char* kTemporary = "temporary";
 inline constexpr const char* kRestoreScratch = "replay";
 inline constexpr const char* kDiscarded = "discarded";
 inline constexpr const char* kGivenNumbers = "given-numbers";
-inline constexpr const char* kFilledFrom = "filled-from";
 inline constexpr const char* kDamagedPages = "damaged-pages";
 inline constexpr const char* kRollback = "rollback";
 inline constexpr const char* kRewindList = "rewind-pages";

@@ -17,7 +17,6 @@
 #include "node/roles/leader.h"
 #include "node/roles/manual_rewind.h"
 #include "node/roles/notices.h"
-#include "node/roles/promotion.h"
 #include "node/roles/record_recovery.h"
 #include "node/roles/roles.h"
 #include "node/roles/rollback.h"
@@ -108,12 +107,7 @@ class RunningNode final : public Node {
                       .last_rejoin = view.last_rejoin,
                       .sessions = service_.clients->stats().sessions};
     status.members_need = storage_.needed_by_members();
-    if (links_.records.follows()) {
-      status.following = links_.records.known()->follows;
-      status.follow = links_.following.status();
-    }
     status.vitals = report.vitals;
-    status.incarnation = report.incarnation;
     status.kept_log = storage_.control().kept().statistics();
     status.strays = links_.strays.recent();
     if (const auto disk = tightest_disk(config_.data_dir, LogOptions().reserve_bytes))
@@ -170,18 +164,12 @@ class RunningNode final : public Node {
     return hand_over(storage_, standing_, links_, service_, to);
   }
   Result<FailoverPlan> plan_failover(const Names& lost) override {
-    if (links_.records.follows()) return fail(only_follows());
     return plan_forced_failover(standing_, links_, lost);
   }
   Result<> failover(const std::optional<Losses>& accepted, const Losses& lost) override {
     TRY(force_failover(standing_, links_, accepted, lost));
     if (accepted && accepted->repository) repository_watch_.forget_place();
     return {};
-  }
-  Result<PromotionSummary> promote(const PromotionRequest& request, const std::stop_token& stop) override {
-    const std::unique_lock lock(switchover_mutex_, std::try_to_lock);
-    if (!lock) return fail(ErrorCode::kConflict, "a change of primary is already under way");
-    return tideline::promote(standing_, links_, request, stop);
   }
 
   Result<> set_paused(bool paused) override {
@@ -200,9 +188,7 @@ class RunningNode final : public Node {
       if (barred) (void)record.set_barred(member.name, true);  // Unless it is needed to save writes.
       // One that was cut off may hold an old record, whose notices must stay open.
       if (links_.records.monitor().unbroken(now())) record.begin_epoch();
-      return links_.joined && record.follows.empty()
-                 ? give_notice(links_, before, record, standing_.stopping())
-                 : Result<>();
+      return links_.joined ? give_notice(links_, before, record, standing_.stopping()) : Result<>();
     });
   }
   Result<> remove_member(const std::string& name) override {
@@ -210,7 +196,7 @@ class RunningNode final : public Node {
       return change_record([&](ShardRecord& record) { return record.remove_member(name); });
     };
     const auto leader = service_.leader.borrow();
-    if (!leader && !links_.records.follows()) TRY(check_before_removal(standing_, links_));
+    if (!leader) TRY(check_before_removal(standing_, links_));
     if (!leader || name == config_.name) return remove();
     return leader->sync_keeper().without(name, remove, leader.recalled());
   }
@@ -221,7 +207,6 @@ class RunningNode final : public Node {
   }
 
   Result<> start_backup(const repo::BackupRequest& request) override {
-    if (links_.records.follows()) return fail(only_follows());
     return with_backups([&](repo::BackupRunner& backups) { return backups.start(request); });
   }
   Result<repo::BackupProgress> backup_progress(const std::string& id) override {

@@ -11,7 +11,6 @@
 #include "node/parts/repairs.h"
 #include "node/parts/settings_keeper.h"
 #include "node/parts/status.h"
-#include "node/roles/promotion_request.h"
 #include "node/roles/rollback_request.h"
 #include "node/watches/holdups.h"
 #include "repair/rewind.h"
@@ -65,9 +64,6 @@ class Node {
   [[nodiscard]] virtual Result<FailoverPlan> plan_failover(const Names& lost) = 0;
   // Without `accepted`, it gives up no saved write.
   [[nodiscard]] virtual Result<> failover(const std::optional<Losses>& accepted, const Losses& lost) = 0;
-  // In a shard that follows, on the node that is to lead.
-  [[nodiscard]] virtual Result<PromotionSummary> promote(const PromotionRequest& request,
-                                                         const std::stop_token& stop) = 0;
 
   // On any node. Removing a member of the sync set needs the primary.
   [[nodiscard]] virtual Result<> set_paused(bool paused) = 0;

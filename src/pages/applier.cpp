@@ -107,11 +107,9 @@ void Applier::apply_to_frame(const PagePin& pin, const LoggedEdit& logged, bool 
   if (!whole && !torn) parts_.loader.note_disputed();
   if (whole == torn) parts_.loader.set_torn(frame, !whole);
   if (is_value) frame.value_at = logged.record_end;
-  if (!logged.edit.clears) return;
-  const bool vacant = vacates(logged.edit);
-  if (vacant) frame.vacated_at = logged.record_end;
   // Like a large value, a vacant page leaves the cache first.
-  parts_.table.note_started(frame, vacant ? kPageBytes : logged.edit.runs.size());
+  if (logged.edit.clears)
+    parts_.table.note_started(frame, vacates(logged.edit) ? kPageBytes : logged.edit.runs.size());
 }
 
 Result<> Applier::make_room() {

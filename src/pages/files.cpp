@@ -216,9 +216,8 @@ Result<> PageFiles::write(std::span<const PageBuffer> pages) {
              (at == first || number_of(pages[at].id) % kSegmentPages != 0) &&
              is_vacant(pages[at].id, pages[at].page);
     };
-    std::vector<VacantPage> run;
-    for (; joins(end); ++end) run.push_back({pages[end].id, page_position(pages[end].page)});
-    if (!run.empty() && TRY(store_as_hole(run))) continue;
+    while (joins(end)) ++end;
+    if (end > first && TRY(store_as_hole(pages.subspan(first, end - first)))) continue;
     end = std::max(end, first + 1);
     std::ranges::copy(pages.subspan(first, end - first), std::back_inserter(filled));
   }

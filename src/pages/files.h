@@ -43,12 +43,6 @@ class PageFiles {
   [[nodiscard]] Result<> read_as_stored(std::span<const PageBuffer> pages);
   // Vacant pages become holes.
   [[nodiscard]] Result<> write(std::span<const PageBuffer> pages);
-  // The same, for vacant pages that were not built.
-  struct VacantPage {
-    PageId id;
-    Lsn position;
-  };
-  [[nodiscard]] Result<> write_vacant(std::span<const VacantPage> pages);
   // Takes disk space for all pages below `page_count`, unless they are absent.
   enum class Growth : bool { kAllocated, kSparse };
   [[nodiscard]] Result<> grow(std::uint64_t page_count, Growth growth = Growth::kAllocated);
@@ -109,7 +103,7 @@ class PageFiles {
   // These are in places.cpp. The first two are for neighbours in one file, and false where the file system
   // has no holes.
   Result<bool> punch(PageRange range);
-  Result<bool> store_as_hole(std::span<const VacantPage> run);
+  Result<bool> store_as_hole(std::span<const PageBuffer> run);
   Result<> refill(PageId page, std::uint64_t stretch_pages);
   Result<> take_places(PageRange range) const;  // In one file.
   bool set_spare(PageId page, bool spare);      // Gives what it was.

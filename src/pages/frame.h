@@ -59,10 +59,9 @@ struct alignas(64) Frame {
   std::atomic<std::uint32_t> state = kEmpty;
   std::atomic<std::uint32_t> next_in_bucket = 0;
   std::atomic<bool> referenced = false;
-  std::atomic<std::uint8_t> heat = 0;   // The passes of the clock that it may outlast unused.
-  std::atomic<bool> leaving = false;    // In line to be written and freed.
-  std::atomic<Lsn> vacated_at = Lsn();  // The end of the last record that made a page in it vacant.
-  alignas(64) ChangedBlocks changed;    // While it is dirty. Guarded like the page.
+  std::atomic<std::uint8_t> heat = 0;  // The passes of the clock that it may outlast unused.
+  std::atomic<bool> leaving = false;   // In line to be written and freed.
+  alignas(64) ChangedBlocks changed;   // While it is dirty. Guarded like the page.
 };
 static_assert(sizeof(Frame) == 128);
 

@@ -83,10 +83,7 @@ class GroupEdits {
   // Starts loading an entry of the page: the newest if `link` is 0, and else the one before that link's.
   // Gives its link, or 0 if there is none.
   [[nodiscard]] std::uint32_t warm_entry(PageId page, std::uint32_t link) const;
-  void warm_end() const {
-    __builtin_prefetch(entries_.data() + entries_.size(), 1);
-    __builtin_prefetch(entries_.data() + std::min(entries_.size() + 64, entries_.capacity()), 1);
-  }
+  void warm_end() const { __builtin_prefetch(entries_.data() + entries_.size(), 1); }
 
  private:
   static constexpr std::size_t kOverheadBytes = 56;  // The allocator's, and a slot in a table.

@@ -91,25 +91,6 @@ Result<std::vector<PageRange>> LocalSource::changed_since(Lsn since) {
   return ranges;
 }
 
-Result<std::vector<Lsn>> LocalSource::positions(PageRange range) {
-  TRY(parts_.pending.await_inherited());
-  std::vector<Lsn> known(range.count, Lsn::max());
-  const std::uint64_t stored = parts_.base.page_count();
-  if (number_of(range.first) >= stored || parts_.base.absent() != nullptr) return known;
-  std::vector<PageVersion> versions(std::min(range.count, stored - number_of(range.first)));
-  // In the order in which a change moves, as above.
-  std::vector<bool> unwritten;
-  for (std::size_t i = 0; i < versions.size(); ++i) {
-    const PagePin pin = parts_.table.find(range.first + i);
-    unwritten.push_back((pin && pin.frame().dirty()) || parts_.pending.holds(range.first + i));
-  }
-  TRY(parts_.base.read_versions(range.first, versions));
-  for (std::size_t i = 0; i < versions.size(); ++i) {
-    if (versions[i].exact && !unwritten[i]) known[i] = versions[i].position;
-  }
-  return known;
-}
-
 Result<> LocalSource::copy_from_cache(const PagePin& pin, char* into) {
   TRY(parts_.loader.load({&pin, 1}));
   const ReadLatch latch(pin);

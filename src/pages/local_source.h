@@ -17,7 +17,6 @@ class LocalSource final : public PageSource {
   Result<std::vector<PageRange>> changed_since(Lsn since) override;
   Result<Lsn> read(std::span<const PageId> pages, ByteSpan into) override;
   Result<std::vector<Digest>> digest(PageRange range) override;
-  Result<std::vector<Lsn>> positions(PageRange range) override;
 
  private:
   [[nodiscard]] std::uint64_t page_count() const;

@@ -151,16 +151,12 @@ std::vector<PageId> PendingEdits::pages_past(Lsn position) const {
 
 void PendingEdits::warm(std::span<const PageId> pages) const {
   for (const PageId page : pages) __builtin_prefetch(&stripes_[stripe_of(group_of(page))], 1);
-  const auto for_each_group = [&](auto visit) {
-    for (const PageId page : pages) {
-      const Stripe& stripe = stripes_[stripe_of(group_of(page))];
-      const std::shared_lock lock(stripe.latch);
-      if (const auto found = stripe.groups.find(group_of(page)); found != stripe.groups.end())
-        visit(found->second.get());
-    }
-  };
-  for_each_group([](const GroupEdits* group) { GroupEdits::warm(group); });
-  for_each_group([](const GroupEdits* group) { group->warm_end(); });
+  for (const PageId page : pages) {
+    const Stripe& stripe = stripes_[stripe_of(group_of(page))];
+    const std::shared_lock lock(stripe.latch);
+    if (const auto found = stripe.groups.find(group_of(page)); found != stripe.groups.end())
+      GroupEdits::warm(found->second.get());
+  }
 }
 
 template <class Visit>

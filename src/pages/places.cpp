@@ -1,9 +1,7 @@
 // How PageFiles, of pages/files.h, takes and gives back the disk space of pages within its files.
 #include <algorithm>
 
-#include "base/memory.h"
 #include "pages/files.h"
-#include "pages/vacant.h"
 #include "runtime/fault.h"
 #include "runtime/holes.h"
 
@@ -34,34 +32,12 @@ Result<bool> PageFiles::punch(PageRange range) {
   return punched;
 }
 
-Result<bool> PageFiles::store_as_hole(std::span<const VacantPage> run) {
+Result<bool> PageFiles::store_as_hole(std::span<const PageBuffer> run) {
   if (!TRY(punch({run.front().id, run.size()}))) return false;
-  for (const auto [id, position] : run) TRY(positions_->record_hole(id, position));
+  for (const auto [id, page] : run) TRY(positions_->record_hole(id, page_position(page)));
   const std::lock_guard lock(grow_mutex_);
-  for (const VacantPage& page : run) refilled_.erase(number_of(page.id) / kRefillPages);
+  for (const PageBuffer& page : run) refilled_.erase(number_of(page.id) / kRefillPages);
   return true;
-}
-
-Result<> PageFiles::write_vacant(std::span<const VacantPage> pages) {
-  while (!pages.empty()) {
-    std::size_t count = 1;
-    while (count < pages.size() && pages[count].id == pages.front().id + count &&
-           number_of(pages[count].id) % kSegmentPages != 0)
-      ++count;
-    const auto run = std::exchange(pages, pages.subspan(count)).first(count);
-    TRY(grow(number_of(run.back().id) + 1));
-    TRY(fault_point("pages.write"));
-    // An absent page is written in a turn.
-    if (!lacks_pages_ && TRY(store_as_hole(run))) continue;
-    const AlignedBuffer buffer(count * kPageBytes);
-    std::vector<PageBuffer> built;
-    for (const auto [id, position] : run) {
-      built.push_back({id, buffer.data() + built.size() * kPageBytes});
-      make_vacant(id, built.back().page, position);
-    }
-    TRY(write(built));
-  }
-  return {};
 }
 
 Result<> PageFiles::refill(PageId page, std::uint64_t stretch_pages) {

@@ -383,9 +383,7 @@ Result<> PositionFile::change(PageId page, bool overrule, const std::function<Ls
     if (const Lsn after = next(before); !exact || after != before) add_recent(page, chunk, after);
   }
   if (recent_count_ <= kMostRecent || !sync_mutex_.try_lock()) return {};
-  Result<> stored = store_recent();
-  // A primary that is cut off ends no checkpoint, and its rewind would read every family that is unconfirmed.
-  if (stored) stored = confirm_stored();
+  const Result<> stored = store_recent();
   sync_mutex_.unlock();
   return stored || stored.error().code == ErrorCode::kDiskFull ? Result<>() : stored;
 }
@@ -658,10 +656,6 @@ Result<> PositionFile::store_recent() {
 
 Result<> PositionFile::confirm() {
   const MutexLock lock(sync_mutex_);
-  return confirm_stored();
-}
-
-Result<> PositionFile::confirm_stored() {
   if (control_ != nullptr && !short_of_space_) store_summaries();
   // A writer may have begun another sync since, and found no room. What it announced must stay.
   return batch_.empty() && uneven_.empty() ? digests_.record() : Result<>();

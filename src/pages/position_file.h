@@ -156,7 +156,6 @@ class PositionFile {
   void for_each_in_chunk(std::span<const Change> changes,
                          const std::function<void(const Change&, Chunk&, std::uint64_t at)>& visit);
 
-  Result<> confirm_stored() REQUIRES(sync_mutex_);
   Result<> store_recent() REQUIRES(sync_mutex_);
   [[nodiscard]] std::vector<Change> recent_changes();
   Result<> even_out_copies() REQUIRES(sync_mutex_);

@@ -52,11 +52,6 @@ class PageSource {
     bool operator==(const Digest&) const = default;
   };
   [[nodiscard]] virtual Result<std::vector<Digest>> digest(PageRange range) = 0;
-
-  // Each page's position, where its version tells that without a read, and else Lsn::max().
-  [[nodiscard]] virtual Result<std::vector<Lsn>> positions(PageRange range) {
-    return std::vector<Lsn>(range.count, Lsn::max());
-  }
 };
 
 }  // namespace tideline

@@ -52,7 +52,7 @@ Result<bool> vacate_page(PageCache& cache, PageId id) {
   Change change(cache);
   change.clear(page);
   change.write(page, kMarkOffset, kMark);
-  pin.frame().vacated_at = change.commit();
+  change.commit();
   pin.frame().referenced = false;
   return true;
 }
@@ -67,16 +67,7 @@ Result<> store_vacated(PageCache& cache, std::span<const PageId> pages) {
   return {};
 }
 
-bool vacates(const Edit& edit) {
-  if (!edit.clears || edit.body_crc != stated_body_crc(model().data())) return false;
-  Decoder runs(edit.runs);
-  return runs.get<std::uint16_t>() == kMarkOffset && runs.get_sized() == kMark && runs.finished();
-}
-
-bool was_just_vacated(const Frame& frame) {
-  return frame.ready() && page_position(frame.page) == frame.vacated_at.load() &&
-         stated_body_crc(frame.page) == stated_body_crc(model().data());
-}
+bool vacates(const Edit& edit) { return edit.clears && edit.body_crc == stated_body_crc(model().data()); }
 
 bool is_vacant(PageId id, const char* page) {
   return stated_body_crc(page) == stated_body_crc(model().data()) &&

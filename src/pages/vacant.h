@@ -10,7 +10,6 @@
 namespace tideline {
 
 class PageCache;
-struct Frame;
 
 // Logs that this free page is vacant, unless it is stored as a hole already. Gives whether it did.
 [[nodiscard]] Result<bool> vacate_page(PageCache& cache, PageId id);
@@ -18,9 +17,8 @@ struct Frame;
 // first push other pages out of the cache.
 [[nodiscard]] Result<> store_vacated(PageCache& cache, std::span<const PageId> pages);
 
+// Judges by the checksum alone.
 [[nodiscard]] bool vacates(const Edit& edit);
-// For a latched frame: whether its last edit did that. It reads only the header.
-[[nodiscard]] bool was_just_vacated(const Frame& frame);
 // For a sealed page.
 [[nodiscard]] bool is_vacant(PageId id, const char* page);
 // Builds and seals the page that a hole stands for.

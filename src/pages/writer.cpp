@@ -1,6 +1,5 @@
 #include "pages/writer.h"
 
-#include "pages/vacant.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -23,8 +22,6 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
   std::vector<std::unique_lock<Latch>> turns;
   std::vector<std::pair<const PagePin*, bool>> copied;  // And whether it was whole.
   std::vector<PageBuffer> copies;
-  std::vector<const PagePin*> vacated;
-  std::vector<PageFiles::VacantPage> holes;
   Lsn newest;
   Result<> outcome;
   for (const PagePin& pin : pins) {
@@ -44,14 +41,6 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
     ReadLatch latch(pin);
     if (!frame.dirty()) continue;
     if (unsaved == Unsaved::kSkip && position_.writable && latch.position() > log_.saved().get()) continue;
-    // Its position says all about it, so it needs neither a copy nor a seal.
-    if (was_just_vacated(frame) && latch.position() > position_.consistent_at) {
-      newest = std::max(newest, latch.position());
-      turns.push_back(std::move(turn));
-      vacated.push_back(&pin);
-      holes.push_back({pin.id(), latch.position()});
-      continue;
-    }
     char* const copy = staging.data() + copies.size() * kPageBytes;
     std::memcpy(copy, frame.page, kPageBytes);
     const bool whole = frame.ready();
@@ -74,25 +63,15 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
   }
 
   TRY(cover(newest, unsaved, stop));
-  Result<> stored = files_.write_vacant(holes);
-  if (stored) stored = files_.write(copies);
-  if (!stored) {
-    if (stored.error().code != ErrorCode::kDiskFull) panic(stored.error().message);
+  if (auto written = files_.write(copies); !written) {
+    if (written.error().code != ErrorCode::kDiskFull) panic(written.error().message);
     // The files may hold any mixture of these pages now, so each must be written again.
     for (const auto& [pin, whole] : copied) WriteLatch(*pin).frame().changed.add_all();
-    for (const PagePin* pin : vacated) WriteLatch(*pin).frame().changed.add_all();
-    return stored;
+    return written;
   }
-  pages_written_ += copies.size() + holes.size();
+  pages_written_ += copies.size();
   loader_.base().note_written(copies);
 
-  const auto note_written = [&](const ReadLatch& latch, Lsn written) {
-    latch.frame().dirty_since = latch.position() == written ? Lsn::max() : std::max(written, settled);
-  };
-  for (std::size_t i = 0; i < holes.size(); ++i) {
-    loader_.pending().forget(holes[i].id);
-    note_written(ReadLatch(*vacated[i]), holes[i].position);
-  }
   for (std::size_t i = 0; i < copies.size(); ++i) {
     const Lsn written = page_position(copies[i].page);
     loader_.pending().forget(copies[i].id);
@@ -100,7 +79,7 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
     const ReadLatch latch(*pin);
     Frame& frame = latch.frame();
     if (whole && written > position_.consistent_at) {
-      note_written(latch, written);
+      frame.dirty_since = latch.position() == written ? Lsn::max() : std::max(written, settled);
     } else {  // Replay may have mended or rebuilt it, so its position does not tell which edits it has.
       const bool same = frame.ready() == whole && latch.position() == written &&
                         std::memcmp(page_body(copies[i].page), latch.body(), kPageBodyBytes) == 0;

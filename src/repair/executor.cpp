@@ -83,7 +83,6 @@ Result<> Repair::prepare_log(const std::function<void()>& before_dropping_log, c
       !needs_rewind(state, primary_.history) && !plan_.predates_restore) {
     return cut_log(folder_, primary_.history, false);
   }
-  if (plan_.compares_versions) trusted_ = TrustedVersions::of(control, folder_.log(), plan_.fork);
   // After a rollback, the catalog would not know the tables of those commits.
   if (folder_.has_log())
     TRY(note_discarded_log(folder_, plan_.fork, plan_.predates_restore ? Lsn::max() : plan_.fork));
@@ -195,9 +194,8 @@ Result<> Repair::resync(Sources sources, const std::stop_token& stop) {
   TRY(files->shrink(start.page_count));
   PageCopier copier(*files, sources, progress_, stop,
                     sound ? raising_consistency_point(control, sources.witness) : PageCopier::BeforeWrite());
-  const std::optional<TrustedVersions> trusted = std::exchange(trusted_, std::nullopt);
   while (true) {
-    mark.pages = TRY(copier.copy_differing(mark.pages, start.page_count, now() + mark_interval_, trusted));
+    mark.pages = TRY(copier.copy_differing(mark.pages, start.page_count, now() + mark_interval_));
     // The files grow just ahead of the copy, so a vacant page has disk space only for a moment.
     TRY(files->grow(mark.pages));
     TRY(sync_copy(copier, mark.replay_start, start.replay_start));

@@ -56,7 +56,6 @@ class Repair {
   CopyProgress& progress_;
   const Duration mark_interval_;
   std::vector<PageId> diverged_;
-  std::optional<TrustedVersions> trusted_;  // Until an attempt may have written pages.
   Copied copied_;
 };
 

@@ -63,29 +63,9 @@ Result<> PageCopier::take_back(std::span<const PageId> pages) {
   return {};
 }
 
-Result<std::uint64_t> PageCopier::copy_differing(std::uint64_t first, std::uint64_t end, Instant until,
-                                                 const std::optional<TrustedVersions>& trusted) {
-  return in_batches(first, end, until, [&](PageRange range, ByteSpan buffer) {
-    return trusted ? copy_batch_by_versions(range, *trusted, buffer) : copy_differing_batch(range, buffer);
-  });
-}
-
-// A page at a given position of the shared history is the same on every node (I1).
-Result<> PageCopier::copy_batch_by_versions(PageRange range, const TrustedVersions& trusted,
-                                            ByteSpan buffer) {
-  if (number_of(range.first) >= own_page_count_) return copy_differing_batch(range, buffer);
-  const std::vector<Lsn> theirs = TRY(from_source(sources_.pages.positions(range)));
-  std::vector<PageVersion> own(range.count);
-  TRY(files_.read_versions(
-      range.first, std::span(own).first(std::min(range.count, own_page_count_ - number_of(range.first)))));
-  std::vector<PageId> pages;
-  for (std::uint64_t i = 0; i < range.count; ++i) {
-    if (own[i].position != theirs[i] || !trusted.includes(range.first + i, own[i]))
-      pages.push_back(range.first + i);
-  }
-  // Versions may have little to say, and hashes then spare the link.
-  if (2 * pages.size() > range.count) return copy_differing_batch(range, buffer);
-  return copy_batch(pages, own_page_count_, buffer);
+Result<std::uint64_t> PageCopier::copy_differing(std::uint64_t first, std::uint64_t end, Instant until) {
+  return in_batches(first, end, until,
+                    [&](PageRange range, ByteSpan buffer) { return copy_differing_batch(range, buffer); });
 }
 
 Result<> PageCopier::copy_batch(std::span<const PageId> pages, std::uint64_t blank_from, ByteSpan buffer) {

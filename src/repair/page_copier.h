@@ -3,7 +3,6 @@
 #include <functional>
 
 #include "pages/files.h"
-#include "repair/pages_past.h"
 #include "repair/rewind.h"
 #include "runtime/clock.h"
 
@@ -32,10 +31,8 @@ class PageCopier {
   // The same, for pages that may hold an abandoned version.
   [[nodiscard]] Result<> take_back(std::span<const PageId> pages);
   // Compares the pages from `first` to `end` with the source's, and copies those that differ. It begins no
-  // batch but the first after `until`, and gives the page that it came to. With `trusted`, it reads no page
-  // that versions show to be equal.
-  [[nodiscard]] Result<std::uint64_t> copy_differing(std::uint64_t first, std::uint64_t end, Instant until,
-                                                     const std::optional<TrustedVersions>& trusted = {});
+  // batch but the first after `until`, and gives the page that it came to.
+  [[nodiscard]] Result<std::uint64_t> copy_differing(std::uint64_t first, std::uint64_t end, Instant until);
 
   struct Outcome {
     Lsn consistency_point;
@@ -51,7 +48,6 @@ class PageCopier {
   // The pages from `blank_from` on are known to be zeros here.
   Result<> copy_batch(std::span<const PageId> pages, std::uint64_t blank_from, ByteSpan buffer);
   Result<> copy_differing_batch(PageRange range, ByteSpan buffer);
-  Result<> copy_batch_by_versions(PageRange range, const TrustedVersions& trusted, ByteSpan buffer);
 
   PageFiles& files_;
   const Sources sources_;

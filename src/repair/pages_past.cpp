@@ -3,8 +3,6 @@
 #include "base/checksum.h"
 #include "log/data_folder.h"
 #include "pages/files.h"
-#include "pages/patches.h"
-#include "repair/damaged_pages.h"
 #include "repair/diverged_log.h"
 #include "runtime/task.h"
 
@@ -53,25 +51,6 @@ Result<std::vector<PageId>> stored_pages_past(Control& control, Log& log, Lsn fo
   if (!log.flushed().wait(written_until)) return fail(ErrorCode::kStopped, "the log is closing");
   TRY(add_edited_pages(log, std::max(state.redo, fork), written_until, pages));
   return pages;
-}
-
-std::optional<TrustedVersions> TrustedVersions::of(Control& control, Log& log, Lsn fork) {
-  const ControlState state = control.state();
-  // Only the log names the pages that were copied in since the redo pointer.
-  if (state.condition != Condition::kSound || state.lacks_pages() || state.consistency_point > log.end() ||
-      !damaged_pages(control).empty())
-    return std::nullopt;
-  // Short of the redo pointer, so that every version is read, and checked against its digest.
-  const Lsn until(std::min(fork, state.redo).bytes_since(Lsn(1)));
-  Result<std::vector<PageId>> except = stored_pages_past(control, log, until);
-  if (!except || !add_patched_pages(control, *except)) return std::nullopt;
-  sort_and_deduplicate(*except);
-  return TrustedVersions{until, std::min(until, log.start()), *std::move(except)};
-}
-
-bool TrustedVersions::includes(PageId page, const PageVersion& version) const {
-  return version.exact && version.position <= (version.logged ? logged_until : until) &&
-         !std::ranges::binary_search(except, page);
 }
 
 Result<> store_rewind_list(const Control& control, Lsn fork, std::span<const PageId> pages) {

@@ -2,11 +2,9 @@
 // redo pointer, and before all the log that the node still has.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "log/log.h"
-#include "pages/position_file.h"
 
 namespace tideline {
 
@@ -15,17 +13,6 @@ namespace tideline {
 
 // Those that the page files may hold in a version past `fork`, sorted. The cache must be closed.
 [[nodiscard]] Result<std::vector<PageId>> stored_pages_past(Control& control, Log& log, Lsn fork);
-
-// The versions that tell what the page files hold, and lie before a fork.
-struct TrustedVersions {
-  // For a folder whose cache is closed, and whose log is still its own. Empty at any doubt about it.
-  [[nodiscard]] static std::optional<TrustedVersions> of(Control& control, Log& log, Lsn fork);
-  [[nodiscard]] bool includes(PageId page, const PageVersion& version) const;
-
-  Lsn until;
-  Lsn logged_until;            // Later records may go with the log.
-  std::vector<PageId> except;  // Sorted.
-};
 
 // A page's version may fall before the page is synced, so a rewind that went by versions stores its list.
 [[nodiscard]] Result<> store_rewind_list(const Control& control, Lsn fork, std::span<const PageId> pages);

@@ -88,7 +88,6 @@ RepairPlan plan_at_once(const RepairFacts& facts) {
   if (plan.predates_restore || needs_resync(facts)) {
     plan.pages = PagesToCopy::kDiffering;
     plan.log_first = true;
-    plan.compares_versions = plan.predates_restore && !needs_resync(facts);
     // The primary may need this very node to get its timeline recorded, and counts on any that can adopt its
     // history.
     const bool can_adopt =

@@ -59,8 +59,7 @@ struct RepairPlan {
   bool log_first = false;
   // A restore leaves free pages blank, so its pages take no log from before it, and must not mix with these.
   bool predates_restore = false;
-  bool compares_versions = false;  // That is the only reason for the resync, so equal pages need no read.
-  bool follows_rollback = false;   // The rewind goes by page versions too.
+  bool follows_rollback = false;  // The rewind goes by page versions too.
   bool resumes = false;           // The pages before the resync's mark are valid under the primary's history.
   bool waits_for_record = false;  // Nothing may be done before the primary's timeline is recorded.
   Lsn log_from;                   // Where a new log starts at the latest.

@@ -79,8 +79,4 @@ Result<std::vector<PageSource::Digest>> SpreadPages::digest(PageRange range) {
   return from_any([&](PageSource& source) { return source.digest(range); });
 }
 
-Result<std::vector<Lsn>> SpreadPages::positions(PageRange range) {
-  return from_any([&](PageSource& source) { return source.positions(range); });
-}
-
 }  // namespace tideline

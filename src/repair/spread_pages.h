@@ -21,7 +21,6 @@ class SpreadPages final : public PageSource {
   Result<std::vector<PageRange>> changed_since(Lsn since) override;
   Result<Lsn> read(std::span<const PageId> pages, ByteSpan into) override;
   Result<std::vector<Digest>> digest(PageRange range) override;
-  Result<std::vector<Lsn>> positions(PageRange range) override;
 
   // No standby had a page, and the primary gave kCorrupt.
   [[nodiscard]] bool primary_is_damaged() const { return primary_is_damaged_; }

@@ -19,7 +19,8 @@ Path folder_in(const Path& data_dir) { return data_dir / data_folder::kRollback;
 Path pages_in(const Path& data_dir) { return folder_in(data_dir) / "pages"; }
 Path plan_in(const Path& data_dir) { return folder_in(data_dir) / "plan"; }
 
-class StagedPages final : public PagesOfOneMoment {
+// As much of a source as PageCopier::take_back() uses.
+class StagedPages final : public PageSource {
  public:
   StagedPages(const StagedRollback& staged, File file) : staged_(staged), file_(std::move(file)) {}
 
@@ -38,10 +39,16 @@ class StagedPages final : public PagesOfOneMoment {
     }
     return staged_.history.entries().back().start;
   }
+  Result<std::vector<PageRange>> changed_since(Lsn /*since*/) override { return only_reads(); }
+  Result<std::vector<Digest>> digest(PageRange /*range*/) override { return only_reads(); }
 
   std::atomic<bool> damaged = false;
 
  private:
+  static std::unexpected<Error> only_reads() {
+    return fail(ErrorCode::kUnsupported, "staged pages can only be read");
+  }
+
   const StagedRollback& staged_;
   const File file_;
 };

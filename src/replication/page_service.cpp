@@ -13,16 +13,8 @@
 namespace tideline {
 namespace {
 
-// 2 is retired. kReadInBrief needs Feature::kFreePagesInBrief, and kPositions
-// Feature::kPagePositions.
-enum Request : MessageType {
-  kBegin = 1,
-  kRead = 3,
-  kDigest = 4,
-  kChangedInBrief = 5,
-  kReadInBrief = 6,
-  kPositions = 7
-};
+// 2 is retired. kReadInBrief needs Feature::kFreePagesInBrief.
+enum Request : MessageType { kBegin = 1, kRead = 3, kDigest = 4, kChangedInBrief = 5, kReadInBrief = 6 };
 
 constexpr std::size_t kPagesPerRead = 1024;
 constexpr std::uint64_t kPagesPerDigest = 16'384;
@@ -148,11 +140,6 @@ Result<> answer(PeerConnection& connection, PageSource& source, std::uint64_t se
     if (range.count > kPagesPerDigest) return malformed();
     const auto digests = TRY(source.digest(range));
     reply = bytes_of_all<PageSource::Digest>(digests);
-  } else if (request.type == kPositions && in.rest().size() == sizeof(PageRange)) {
-    const auto range = in.get<PageRange>();
-    if (range.count > kPagesPerDigest) return malformed();
-    const auto positions = TRY(source.positions(range));
-    reply = bytes_of_all<Lsn>(positions);
   } else {
     return malformed();
   }
@@ -201,28 +188,19 @@ class PooledPages final : public RemotePages {
   }
 
   Result<std::vector<Digest>> digest(PageRange range) override {
-    return ask_about_each<Digest>(kDigest, range);
-  }
-
-  Result<std::vector<Lsn>> positions(PageRange range) override {
-    return tells_positions_ ? ask_about_each<Lsn>(kPositions, range) : RemotePages::positions(range);
+    std::vector<Digest> all;
+    for (std::uint64_t done = 0; done < range.count; done += kPagesPerDigest) {
+      const PageRange batch{range.first + done, std::min(kPagesPerDigest, range.count - done)};
+      const auto digests = TRY(decode_all<Digest>(TRY(call(kDigest, bytes_of(batch)))));
+      if (digests.size() != batch.count) return malformed();
+      all.insert(all.end(), digests.begin(), digests.end());
+    }
+    return all;
   }
 
   void interrupt() override { interrupted_.request_stop(); }
 
  private:
-  template <Plain T>
-  Result<std::vector<T>> ask_about_each(Request type, PageRange range) {
-    std::vector<T> all;
-    for (std::uint64_t done = 0; done < range.count; done += kPagesPerDigest) {
-      const PageRange batch{range.first + done, std::min(kPagesPerDigest, range.count - done)};
-      const auto answers = TRY(decode_all<T>(TRY(call(type, bytes_of(batch)))));
-      if (answers.size() != batch.count) return malformed();
-      all.insert(all.end(), answers.begin(), answers.end());
-    }
-    return all;
-  }
-
   // `bulk` is the room for pages, and is narrowed to what came.
   Result<Bytes> call(Request type, ByteView arguments, ByteSpan* bulk = nullptr) {
     ByteSpan no_bulk;
@@ -242,7 +220,6 @@ class PooledPages final : public RemotePages {
     if (interrupted_.stop_requested()) return fail(ErrorCode::kStopped, "interrupted");
     auto connection = TRY(borrow());
     if (type == kReadInBrief && !connection->both_have(Feature::kFreePagesInBrief)) type = kRead;
-    tells_positions_ = connection->both_have(Feature::kPagePositions);
     Bytes request;
     Encoder(request).put<std::uint64_t>(type == kBegin ? 0 : service_id_.load()).put_raw(arguments);
     Message reply;
@@ -281,7 +258,6 @@ class PooledPages final : public RemotePages {
   const Address node_;
   const RemotePageOptions options_;
   std::atomic<std::uint64_t> service_id_ = 0;
-  std::atomic<bool> tells_positions_ = false;
   std::stop_source interrupted_;
   Mutex mutex_;
   std::list<std::unique_ptr<PeerConnection>> idle_;  // Guarded by mutex_.

@@ -4,7 +4,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/checksum.h"
-#include "base/crypto.h"
 
 namespace tideline {
 namespace {
@@ -66,12 +65,6 @@ Result<ShardRecord> record_of(const Json& sealed) {
   record.upgraded = json.value("upgraded", false);
   if (record.upgraded != (version == kUpgradedRecordVersion))
     return fail(ErrorCode::kCorrupt, "the shard record has the wrong version; it must not be edited by hand");
-  record.fenced_in = json.value("fenced_in", "");
-  record.follows = json.value("follows", "");
-  record.follow_delay = json.value("follow_delay_seconds", std::uint32_t{0}) * 1s;
-  if (const Json given = json.value("given_numbers", Json()); !given.is_null())
-    record.given_numbers = from_base64(given.get<std::string>()).value_or(Bytes());
-  record.filled_from = json.value("filled_from", "");
   record.paused = json.at("paused");
   record.barred = json.value("barred", Names());
   record.lossy_timeline = json.at("lossy_timeline");
@@ -137,24 +130,6 @@ Seats ShardRecord::sync_seats() const {
   return seats;
 }
 
-Error only_follows() {
-  return {ErrorCode::kInvalid,
-          "this shard follows another, and has no primary. Do that there, or run `tideline promote`"};
-}
-
-void ShardRecord::end_following(const std::string& leader, Timeline last, std::uint64_t first_number) {
-  *this = {.name = name,
-           .id = id,
-           .members = members,
-           .claimed = {first_number - 1, 0},
-           .timeline = last,
-           .primary = leader,
-           .upgraded = true,
-           .barred = barred,
-           .generation = generation,
-           .revision = revision};
-}
-
 Result<> ShardRecord::add_member(const Member& added) {
   for (const Member& present : members) {
     if (present == added) return {};
@@ -177,11 +152,6 @@ Result<> ShardRecord::add_member(const Member& added) {
 
 Result<> ShardRecord::remove_member(std::string_view node) {
   if (member(node) == nullptr) return fail(ErrorCode::kNotFound, "shard {} has no node {}", name, node);
-  if (!follows.empty()) {
-    if (members.size() == 1) return fail(ErrorCode::kInvalid, "{} is the shard's only node", node);
-    primary = members[members.front().name == node ? 1 : 0].name;
-    sync_set.clear();
-  }
   if (node == primary) {
     return fail(ErrorCode::kInvalid, "{} is the primary; run `tideline switchover` first", node);
   }
@@ -232,11 +202,6 @@ Bytes ShardRecord::encode() const {
                      {"growing", growing},
                      {"closed_at", closed_at ? to_json(*closed_at) : Json()},
                      {"upgraded", upgraded},
-                     {"fenced_in", fenced_in},
-                     {"follows", follows},
-                     {"follow_delay_seconds", std::chrono::ceil<std::chrono::seconds>(follow_delay).count()},
-                     {"given_numbers", given_numbers ? Json(to_base64(*given_numbers)) : Json()},
-                     {"filled_from", filled_from},
                      {"paused", paused},
                      {"barred", barred},
                      {"lossy_timeline", lossy_timeline},

@@ -72,16 +72,6 @@ struct ShardRecord {
   // The database may hold what 0.4.0 would mishandle, so the record has a version that it refuses.
   bool upgraded = false;
 
-  // A repository where it met the fence of a shard that was promoted in its place. No node leads or serves.
-  std::string fenced_in;
-
-  // The repository that every node replays. No node leads meanwhile, and `paused` stops that replay.
-  std::string follows;
-  Duration follow_delay{};
-  // From a promotion until a primary has moved the sequences past them. See sql::GivenNumbers.
-  std::optional<Bytes> given_numbers;
-  std::string filled_from;  // Of the node that led first since then. See node/roles/archive_fill.h.
-
   bool paused = false;  // No automatic failover.
   Names barred;         // These neither lead nor join the sync set.
   // The number of the newest timeline that was claimed with an operator's acceptance of data loss.
@@ -122,9 +112,6 @@ struct ShardRecord {
   void begin_epoch() { generation = epoch_start() + kGenerationsAnEpoch; }
   [[nodiscard]] std::uint64_t epoch_start() const { return generation - generation % kGenerationsAnEpoch; }
 
-  // For the claim that promotes the shard, which gets that number. The log of `leader` ends on `last`.
-  void end_following(const std::string& leader, Timeline last, std::uint64_t first_number);
-
   // The rules for membership. Each changes nothing when it fails.
   [[nodiscard]] Result<> add_member(const Member& added);
   // Refuses the primary and a member of the sync set; a running primary takes those out first.
@@ -136,9 +123,6 @@ struct ShardRecord {
   static Result<ShardRecord> decode(ByteView value);
   bool operator==(const ShardRecord&) const = default;
 };
-
-// For what a shard that follows cannot do.
-[[nodiscard]] Error only_follows();
 
 // Thread-safe.
 class ShardStore {

@@ -113,10 +113,7 @@ class SqlEngine final : public Engine {
         if (!sweeper_.joinable() && names_temporary_schema(schema->name))
           services_.abandoned_schemas.add(oid);
       }
-      if (!catalog->roles.empty() && catalog->shard_id == shard_id && options_.site_superuser() == nullptr)
-        return false;
-      adopt_catalog(transaction, *catalog, superuser, verifier, shard_id);
-      return true;
+      return adopt_catalog(transaction, *catalog, superuser, verifier, shard_id);
     }));
     if (!eraser_.joinable()) {
       sweeper_ = start_task("temp-sweeper",
@@ -153,7 +150,6 @@ class SqlEngine final : public Engine {
       return fail(ErrorCode::kUnavailable, "the first primary has not yet created the catalog");
     const StoredRole* role = catalog->find_role(name);
     if (role == nullptr) return std::nullopt;
-    if (const Role* own = options_.site_superuser(); own != nullptr && own->name == name) return *own;
     return Role{role->name, role->verifier, role->can_login, role->superuser};
   }
 

@@ -38,8 +38,6 @@ struct Leadership {
   std::function<Result<>(std::uint64_t ticket, Instant deadline, const std::stop_token& stop)> confirm;
 };
 
-struct Role;
-
 struct EngineOptions {
   Path temporary_dir;                            // For sorts, joins and groupings that spill.
   std::uint64_t work_memory_bytes = 64 * kMiB;   // One sort, join or grouping, before it spills.
@@ -51,8 +49,6 @@ struct EngineOptions {
   Leadership leadership;  // Empty: there is nobody to ask.
   // See ddl/release_gate.h. Empty: there are no other nodes.
   std::function<Result<>(bool known_gone)> shut_out_last_release;
-  // Optional. While it gives a role, that one's password counts, and bootstrap() stores it.
-  std::function<const Role*()> site_superuser = [] { return nullptr; };
   ReplicationSlots* slots = nullptr;  // Optional, and outlives the engine.
   Subscriber* subscriber = nullptr;   // Likewise.
   // Optional, and outlives the engine: for each commit, from its place in the log until it may be answered.

@@ -9,17 +9,15 @@ namespace {
 
 constexpr std::uint8_t kRoot = 0xFF;
 
-// Calls `look` with the guess's node, or with null if the page is something else by now. False if it cannot
-// be read.
+// Calls `look` with the guess's node, or with null if the page is something else by now.
 template <class Look>
-bool visit(PageCache& cache, const LeafGuess& guess, Look look) {
+void visit(PageCache& cache, const LeafGuess& guess, Look look) {
   const auto pin = cache.pin(page_id(guess.page));
-  if (!pin) return look(nullptr), false;
+  if (!pin) return look(nullptr);
   const ReadLatch latch(*pin);
   const TreeNode node(latch.body());
   look(node.belongs_to(guess.tree) && (guess.level == kRoot || guess.level == node.level()) ? &node
                                                                                             : nullptr);
-  return true;
 }
 
 // A node that does not cover the key still names a page of its tree, which is all that a hint must be.
@@ -59,14 +57,10 @@ void guess_and_warm_leaves(PageCache& cache, std::span<LeafGuess> guesses) {
   while (prefetch(cache, guesses, false)) {
     for (LeafGuess& guess : guesses) {
       if (guess.level == 0) continue;
-      const bool read = visit(cache, guess, [&](const TreeNode* node) {
+      visit(cache, guess, [&](const TreeNode* node) {
         if (node != nullptr) node->warm_slots();
         step_down(guess, node);
       });
-      if (read) continue;
-      // Each of the others might take as long to fail, if its page is absent.
-      for (LeafGuess& each : guesses) each.page = 0;
-      return;
     }
   }
   prefetch(cache, guesses, true);

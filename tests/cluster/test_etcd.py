@@ -246,8 +246,6 @@ def test_a_learner_among_the_endpoints_blocks_no_failover(shard):
 def test_status_shows_a_shard_with_another_etcd(new_shard, lone_node):
     other = new_shard("other").up(standbys=0, settings=["shard=second"])
     other.down()
-    done = lone_node.run("status", "--all", "--also", other.dir / "shard.toml", "--json", check=False)
-    lines = json.loads(done.stdout)
-    assert done.returncode == 1 and lines[1]["dead"]
+    lines = lone_node.json("status", "--all", "--also", other.dir / "shard.toml")
     assert [(line["shard"], line["serving"]) for line in lines] == [("main", 1), ("second", 0)]
     assert "no primary" in lines[1]["problems"][0]

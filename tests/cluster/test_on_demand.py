@@ -95,11 +95,3 @@ def test_the_last_release_refuses_a_folder_that_lacks_pages(original, lone_node,
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 1
     assert "version 7" in done.stderr
-
-
-def test_a_copy_finds_every_key_of_a_long_list(original, new_shard):
-    """It looks ahead in the list, to fetch their leaves together."""
-    copy = new_shard("copy").up("--from-repo", original[0], "--to-name", "before", "--read-only", standbys=0)
-    keys = list(range(1, 21000, 29))
-    found = copy.sql("SELECT id FROM accounts WHERE id = ANY (%s::bigint[]) ORDER BY id", [keys + keys[:50]])
-    assert found == [(key,) for key in keys if key <= 20000]

@@ -1,5 +1,6 @@
 """Open bugs of roles and elections."""
 
+import shutil
 import time
 
 import harness
@@ -127,3 +128,22 @@ def test_a_single_node_crashes_while_its_repository_is_away(lone_node):
     )
     with shows_the_bug():
         assert lone_node.status()["primary"]
+
+
+@known_issue("after a rollback the other nodes resync, which reads all their pages, in place of a rewind")
+def test_nodes_rewind_after_a_rollback(shard):
+    shard.sql(Payments.TABLE)
+    shard.await_archive()
+    shard.run("restore-point", "good")
+    shard.sql(PAY)
+    shard.await_archive()
+    for name in ("n3", "n2", "n1"):
+        shard.run("cluster", "stop", name)
+    shutil.rmtree(shard.dir / "n1")
+    shard.run("restore", "--to-name", "good", "--into", shard.dir / "n1")
+    shard.run("rollback", "n1", "--yes")
+    start(shard, "n1", "n2")
+    shard.await_state("n2", "standby")
+    method = shard.node("n2")["last_rejoin"]["method"]
+    with shows_the_bug():
+        assert method != "resync"

@@ -214,17 +214,6 @@ TEST(Choice, ACatchUpPutsCollectionOffWithinBounds) {
   EXPECT_TRUE(pace.judge({70 * kGiB, 1'000'000}, roomy, true).hurried);
 }
 
-TEST(Choice, ASlowSpellIsWorkedOffWithoutHurryIfTheDiskHasRoom) {
-  const ReservedDisk roomy{100 * kGiB, 512 * kMiB};
-  KeptPace pace(0);
-  const KeptGoal goal = pace.judge({9 * kGiB, 500'000}, roomy, false);
-  EXPECT_LT(goal.bytes, 7 * kGiB);
-  EXPECT_FALSE(goal.hurried);
-  EXPECT_TRUE(pace.judge({9 * kGiB, 500'000}, {0, 512 * kMiB}, false).hurried);
-  EXPECT_TRUE(pace.judge({11 * kGiB, 500'000}, roomy, false).hurried);
-  EXPECT_TRUE(pace.judge({700 * kGiB, 50'000'000}, roomy, false).hurried);
-}
-
 TEST(Choice, WhatACatchUpLeftIsHurriedOnlyIfItGrowsOrFillsTheDisk) {
   const ReservedDisk roomy{100 * kGiB, 512 * kMiB};
   KeptPace pace(0);

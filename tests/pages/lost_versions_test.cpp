@@ -335,16 +335,6 @@ TEST_F(SummarizedVersions, AreReadABlockAtATime) {
   EXPECT_LT(bytes_read() - before, kChunkBytes / 4);
 }
 
-TEST_F(SummarizedVersions, AreSoEvenIfTheyOverflowedMemorySinceTheLastSync) {
-  constexpr std::uint64_t kMany = 270'000;
-  must(versions_->grow(kMany));
-  for (std::uint64_t page = 0; page < kMany; ++page) must(versions_->record(PageId{page}, Lsn(200)));
-  reopen();
-  const std::uint64_t before = bytes_read();
-  EXPECT_EQ(must(version_of(600)), Lsn(200));
-  EXPECT_LT(bytes_read() - before, kChunkBytes / 4);
-}
-
 TEST_F(SummarizedVersions, AreReadForACensusOnlyWhereSomeAreLogged) {
   ASSERT_TRUE(versions_->record_logged(PageId{9000}, Lsn(200)));
   sync();

@@ -54,7 +54,6 @@ struct Circumstances {
   bool starved = false;
   Duration mark_interval = 2s;
   std::uint64_t rollback_timeline = 0;
-  bool restored = false;
 };
 
 Result<> repair(TestStorage& node, TestStorage& primary, CopyProgress& progress,
@@ -68,7 +67,6 @@ Result<> repair(TestStorage& node, TestStorage& primary, CopyProgress& progress,
   const RepairFacts facts{.state = node.control->state(),
                           .log_end = node.log ? std::optional(node.log->end()) : std::nullopt,
                           .primary = given,
-                          .restored_timeline = circumstances.restored ? circumstances.rollback_timeline : 0,
                           .rollback_timeline = circumstances.rollback_timeline,
                           .resync = circumstances.resync};
   const RepairPlan plan = plan_repair(facts);
@@ -411,92 +409,6 @@ TEST_F(RewindAfterRollback, CopiesAgainThePagesWhoseVersionsFellBeforeTheyWereSy
   must(replace_file(file, before));
   must(follow());
   expect_it_rejoins(next_);
-}
-
-// Few pages change past the fork, and the primary has one blank, as a restore leaves a free one.
-class ResyncAfterRestore : public Rewind {
- protected:
-  static constexpr PageId kFree{7};
-
-  void SetUp() override {
-    records_of_next_ = 0;
-    diverge({PageId{500}, 20}, 100);
-    old_.open_cache();
-    old_.lead();
-    must(old_.cache->checkpoint());
-    old_.close();
-    old_.open_log();
-    must(next_.cache->checkpoint());
-    next_.close();
-    next_.open_log();
-    {
-      const auto files = must(PageFiles::open(*next_.control, 0));
-      const AlignedBuffer blank(kPageBytes);
-      clear_page(blank.data());
-      const PageBuffer page{kFree, blank.data()};
-      must(files->write({&page, 1}));
-      must(files->sync());
-      must(files->positions().confirm());
-    }
-    next_.open_cache();
-    next_.lead();
-  }
-
-  // Gives how many batches of pages it read to compare them.
-  int follow(ResyncCause cause = ResyncCause::kNone) {
-    std::atomic<int> batches = 0;
-    const ArmedFault count("resync.before_batch", [&] {
-      ++batches;
-      return Result<>();
-    });
-    must(repair(
-        old_, next_, progress_,
-        {.resync = cause, .rollback_timeline = next_.log->history().newest().number, .restored = true}));
-    const auto files = must(PageFiles::open(*old_.control, 0));
-    const AlignedBuffer buffer(kPageBytes);
-    PageBuffer page{PageId{0}, buffer.data()};
-    for (const PageSource::Digest& theirs : must(next_.cache->source().digest({page.id, kPages}))) {
-      must(files->read({&page, 1}));
-      EXPECT_TRUE(page_is_intact(page.id, page.page) && PageSource::Digest::of(page.page) == theirs)
-          << number_of(page.id);
-      page.id = page.id + 1;
-    }
-    return batches;
-  }
-  int all_batches() const {
-    return static_cast<int>((progress_.bytes_total / kPageBytes - 1) / PageCopier::kBatchPages + 1);
-  }
-  void tear(std::uint64_t page) const {
-    must(must(File::open(old_.dir.path() / "pages/000000.pages", {.write = true}))
-             .write_at(page * kPageBytes + 512, "torn"));
-  }
-};
-
-TEST_F(ResyncAfterRestore, GoesByVersionsAndBlanksWhatThePrimaryHasBlank) {
-  const int read = follow();
-  EXPECT_LT(read, all_batches());
-  expect_it_rejoins(next_);
-}
-
-TEST_F(ResyncAfterRestore, TrustsNoVersionOfAPageThatACrashMayHaveTorn) {
-  old_.open_cache();
-  old_.lead();
-  change_pages(*old_.cache, random_, {PageId{100}, 4}, 50);
-  const Lsn end = old_.log->end();
-  ASSERT_TRUE(old_.log->flushed().wait(end));
-  old_.close();
-  old_.open_log();
-  must(old_.control->update([&](ControlState& state) { state.ceiling = end; }));
-  tear(100);
-  next_.crash();
-  next_.lead();
-  const int read = follow();
-  EXPECT_LT(read, all_batches());
-}
-
-TEST_F(ResyncAfterRestore, ReadsEveryPageIfAnOperatorAsks) {
-  tear(100);
-  follow(ResyncCause::kAsked);
 }
 
 TEST_F(Rewind, ResyncRepairsDamageAndCopiesOnlyWhatDiffers) {

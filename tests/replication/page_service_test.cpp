@@ -44,11 +44,6 @@ struct NumberedPages final : PageSource {
     for (std::uint64_t i = 0; i < range.count; ++i) digests[i].hash = number_of(range.first + i);
     return digests;
   }
-  Result<std::vector<Lsn>> positions(PageRange range) override {
-    std::vector<Lsn> all(range.count);
-    for (std::uint64_t i = 0; i < range.count; ++i) all[i] = Lsn(number_of(range.first + i) + 1);
-    return all;
-  }
 
   Watermark reached{Lsn(100)};
 };
@@ -96,17 +91,6 @@ TEST_F(PageService, EmptyPagesComeOutTheSameWithAndWithoutTheirBriefForm) {
     EXPECT_EQ(must(RemotePages::at(self, server->address())->read(pages, buffer.span())), newest);
     EXPECT_TRUE(view_of(buffer.span()) == view_of(expected.span()));
   }
-}
-
-TEST_F(PageService, PositionsAreUnknownUnlessBothEndsCanTellThem) {
-  const PageRange range{PageId{5}, 40'000};
-  must(remote->begin(Lsn(50)));
-  EXPECT_TRUE(must(remote->positions(range)) == must(source.positions(range)));
-  PeerIdentity self = member("n2");
-  self.features = std::to_underlying(Feature::kBase);
-  const auto older = RemotePages::at(self, server->address());
-  must(older->begin(Lsn(50)));
-  EXPECT_TRUE(must(older->positions(range)) == std::vector(range.count, Lsn::max()));
 }
 
 TEST_F(PageService, EmptyPagesAreNotSent) {

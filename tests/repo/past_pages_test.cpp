@@ -117,7 +117,7 @@ Bytes by_fill(PastPages& past, std::size_t* given_late = nullptr) {
     given_early = given;
     return {};
   };
-  must(past.fill({[](PageId) { return true; }, take, on_trees_done, 2, true}, {}));
+  must(past.fill({[](PageId) { return true; }, take, on_trees_done, 2}, {}));
   EXPECT_EQ(given, past.page_count());
   if (given_late != nullptr) *given_late = given - given_early;
   return all.substr(0, kPages * kPageBytes);
@@ -130,7 +130,6 @@ void expect_as_restored(const RunShard& shard, const RestoreTarget& target,
   const auto past = shard.past(plan, memory_bytes);
   EXPECT_TRUE(must(by_reads(*past)) == restored) << plan.target.to_string();
   EXPECT_TRUE(by_fill(*past) == restored) << plan.target.to_string();
-  EXPECT_TRUE(must(by_reads(*past)) == restored) << "with the fill's changes, " << plan.target.to_string();
 }
 
 TEST(PastPages, AreThoseOfAPlainRestoreAtAnyTarget) {

@@ -57,8 +57,7 @@ class Machines(Shard):
         self.run("status", "--wait", "90s")
         for node in ("n1", "n2", "n3"):  # Two are enough for the above.
             harness.eventually("etcd is whole", lambda node=node: self.started_in_etcd(node) == 3)
-        # It has only a head start in the first election.
-        if not self.status().get("follows") and self.primary() != "n1":
+        if self.primary() != "n1":  # It has only a head start in the first election.
             self.run("switchover", "--to", "n1")
             self.run("status", "--wait", "90s")
 

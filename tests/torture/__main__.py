@@ -112,7 +112,7 @@ def main() -> Verdict:
         this = plan(seed)
         this.settings, this.episodes, this.deck = options.set, options.episode, options.draw
         if not options.episode:
-            this.on_demand, this.second_site = True, seed % 2 == 1
+            this.on_demand, this.second_repository = True, seed % 2 == 1
         total += torture(this)
         if total.violations:
             print(f"Seed {seed} broke a promise. Its record and shard are in {this.folder}.")

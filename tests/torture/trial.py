@@ -14,7 +14,7 @@ from psycopg.conninfo import conninfo_to_dict
 from bench.tools import free_ports
 from tests.support.stalls import Stalled, Steps
 
-from . import disasters, episodes, ledger, mounts, predicaments, second_site
+from . import disasters, episodes, ledger, mounts, predicaments, second_repository
 from .backups import Backups, Restorer
 from .clients import Load, Reader, Watchdog, connect
 from .driver import Driver
@@ -42,7 +42,7 @@ class Plan:
     episodes: Sequence[Episode] = ()  # Each is played once. If there are none, they are drawn.
     deck: Sequence[Episode] = ()  # What to draw from; by default, all.
     on_demand: bool = False  # Whether some restores are.
-    second_site: bool = False  # A second repository, and a shard that follows it.
+    second_repository: bool = False
 
 
 def seeded_settings(rng: random.Random, known: set[str]) -> list[str]:
@@ -74,7 +74,6 @@ class Trial:
         shard.recorder.add("ports", of=ports)
         self.restorer = Restorer(shard, self.observer, plan.folder / "restored", plan.port + 100)
         self.restorer.on_demand = random.Random(f"{plan.seed} on demand") if plan.on_demand else None
-        self.follower: second_site.Follower | None = None
 
     @contextlib.contextmanager
     def audited(self) -> Iterator[None]:
@@ -127,7 +126,7 @@ class Trial:
 
         def reached(sample: Event) -> bool:
             replayed = [node["replayed_lsn"] or "0/0" for node in sample["nodes"].values()]
-            replayed += [sample["second_lsn"] or "0/0"] if self.plan.second_site else []
+            replayed += [sample["second_lsn"] or "0/0"] if self.plan.second_repository else []
             return is_whole(sample) and min(map(position, [sample["archived_lsn"], *replayed])) >= goal
 
         if not self.observer.until(reached, self.plan.patience):
@@ -148,10 +147,9 @@ class Trial:
         if (compared := self.shard.run("compare", "--json", must=True)).output:
             recorder.add("comparison", **compared.json())
         self.restorer.restore(self.restorer.at_position(end), None)
-        if self.follower:
-            second = str(second_site.repository_in(self.plan.folder))
+        if self.plan.second_repository:
+            second = str(second_repository.repository_in(self.plan.folder))
             self.restorer.restore(self.restorer.at_position(end), None, repository=second)
-            self.follower.promote_and_audit()
 
 
 @contextlib.contextmanager
@@ -164,8 +162,8 @@ def local_trial(plan: Plan) -> Iterator[tuple[Trial, Driver]]:
     machines = Machines(shard, plan.folder / "shard")
     machines.unshimmed = set(plan.unshimmed)
     settings = [*seeded_settings(rng, known_settings(shard.program)), *plan.settings]
-    second = second_site.repository_in(plan.folder)
-    if plan.second_site:
+    second = second_repository.repository_in(plan.folder)
+    if plan.second_repository:
         second.mkdir(parents=True)
         settings.append(f"second_repo={second}")
     recorder.add("plan", settings=settings, unshimmed=list(machines.unshimmed), wall_clock=time.time())
@@ -180,17 +178,13 @@ def local_trial(plan: Plan) -> Iterator[tuple[Trial, Driver]]:
         cleanups.callback(driver.pool.shutdown)
         cleanups.enter_context(driver.cleanups)
         with trial.audited():
-            if plan.second_site:
-                follower = second_site.Follower(shard, plan.folder / "follower")
-                # Its ports fall in the gaps between those of the other two shards.
-                trial.follower = cleanups.enter_context(follower.following(second, plan.port + 80))
             yield trial, driver
 
 
 def draw_episodes(plan: Plan) -> Iterator[Episode]:
     """Deals from a shuffled deck, so that a short run has some of every kind."""
     rng, deadline = random.Random(f"{plan.seed} episodes"), time.monotonic() + plan.seconds
-    weights = WEIGHTS | (second_site.WEIGHTS if plan.second_site else {})
+    weights = WEIGHTS | (second_repository.WEIGHTS if plan.second_repository else {})
     deck = [episode for episode, weight in weights.items() for _ in range(weight)]
     deck = [episode for episode in deck if episode in plan.deck or not plan.deck]
     while True:

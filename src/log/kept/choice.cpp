@@ -12,8 +12,6 @@ namespace {
 constexpr std::uint64_t kBytesForRecord = 13 * kKiB;
 // Past this, freeing a file copies at most a seventh of it, which a node that catches up can afford.
 constexpr std::uint64_t kBytesForRecordWhileCatchingUp = 64 * kKiB;
-// What a disk's slow spell may add at peak. To hurry then would slow the clients; see journal/slow-spells.md.
-constexpr std::uint64_t kMostSpellBytes = 4 * kGiB;
 constexpr std::uint64_t kMostChosenRecords = 1 << 22;  // Their ends take 32 MiB.
 
 double density(FileUse use) { return static_cast<double>(use.records) / static_cast<double>(use.bytes + 1); }
@@ -34,9 +32,7 @@ std::uint64_t kept_budget(FileUse all, ReservedDisk disk, bool catching_up) {
 KeptGoal KeptPace::judge(FileUse all, ReservedDisk disk, bool catching_up) {
   put_off_bytes_ = catching_up ? all.bytes : std::min(put_off_bytes_, all.bytes);
   const std::uint64_t budget = kept_budget(all, disk, catching_up);
-  const std::uint64_t after_spell = budget + std::min(budget / 2, kMostSpellBytes);
-  const std::uint64_t tolerated =
-      std::min(std::max(put_off_bytes_, after_spell), kept_budget(all, disk, true));
+  const std::uint64_t tolerated = std::clamp(put_off_bytes_, budget, kept_budget(all, disk, true));
   return {.bytes = budget, .hurried = all.bytes > tolerated + tolerated / 16 + slack_bytes_};
 }
 

@@ -34,8 +34,8 @@ struct KeptGoal {
   bool hurried;
 };
 
-// Giving way to other work must not let the files grow without bound. But a few slow seconds are no reason
-// to hurry, nor is what a catch-up left, so long as it shrinks. See journal/collecting-after-rejoin.md.
+// Giving way to other work must not let the files grow without bound. But what a catch-up left is no reason
+// to hurry, so long as it shrinks. See journal/collecting-after-rejoin.md.
 class KeptPace {
  public:
   explicit KeptPace(std::uint64_t slack_bytes) : slack_bytes_(slack_bytes) {}

@@ -59,17 +59,6 @@ Result<Json> failover(Node& node, const Json& given, Stop /*stop*/) {
   return nothing(node.failover(losses, lost));
 }
 
-Result<Json> promote(Node& node, const Json& given, Stop stop) {
-  const PromotionRequest request{given.value("planned", false), given.value("accept_data_loss", false),
-                                 given.value("dry_run", false)};
-  const PromotionSummary summary = TRY(node.promote(request, stop));
-  return Json{{"end_lsn", summary.end.to_string()},
-              {"complete_until", summary.as_of == WallTime() ? Json() : Json(format_time(summary.as_of))},
-              {"lacks_nothing", summary.lacks_nothing},
-              {"given_up_bytes", summary.given_up_bytes},
-              {"repo_error", summary.unreachable.empty() ? Json() : Json(summary.unreachable)}};
-}
-
 Result<Json> recover_record(Node& node, const Json& given, Stop /*stop*/) {
   const ShardRecord record =
       TRY(node.recover_record(losses_in(given), given.value("accept_data_loss", false)));
@@ -198,7 +187,6 @@ constexpr auto kOperations = std::to_array<Entry>({
    }},
   {"failover.plan", Kind::kLongWork, plan_failover},
   {"failover", Kind::kLongWork, failover},
-  {"promote", Kind::kLongWork, promote},
   {"pause", Kind::kChange, [](Node& node, const Json&, Stop) { return nothing(node.set_paused(true)); }},
   {"resume", Kind::kChange, [](Node& node, const Json&, Stop) { return nothing(node.set_paused(false)); }},
   {"member.add", Kind::kLongWork, add_member},

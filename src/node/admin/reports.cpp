@@ -105,13 +105,6 @@ Json slots_of(const NodeStatus& status) {
   return slots;
 }
 
-Json follow_of(const FollowStatus& follow, Lsn replayed) {
-  const std::optional<Duration> lag = follow.lag();
-  return {{"lag_seconds", lag ? Json(seconds_of(*lag)) : Json()},
-          {"lag_bytes", follow.archive_end.bytes_since(replayed)},
-          {"error", text_or_null(follow.trouble)}};
-}
-
 Json second_repo_of(const SecondRepoStatus& second) {
   return {{"url", second.url},
           {"archiver", text_or_null(second.archiver)},
@@ -126,12 +119,6 @@ Json last_repo_of(const NodeStatus& status) {
   const auto& place = status.last_repository;
   if (!place || place->url.empty()) return {};
   return {{"url", place->url}, {"s3_endpoint", place->s3_endpoint}};
-}
-
-Json certificate_ends_of(const NodeStatus& status) {
-  Json ends = Json::object();
-  for (const auto& [setting, end] : status.certificate_ends) ends[setting] = format_time(end);
-  return ends;
 }
 
 }  // namespace
@@ -211,13 +198,10 @@ Json json_of(const NodeStatus& status) {
       {"state", name_of(status.state)},
       {"reason", status.reason},
       {"version", TIDELINE_VERSION},
-      {"incarnation", std::to_underlying(status.incarnation)},
-      {"certificate_ends", certificate_ends_of(status)},
       {"schedules_backups", status.schedules_backups},
       {"concerns", concerns_of(status)},
       {"timeline", status.history.newest().number},
       {"following", text_or_null(status.following)},
-      {"follow", status.follow ? follow_of(*status.follow, status.replayed) : Json()},
       {"trusted", status.trusted},
       {"flushed_lsn", status.flushed.to_string()},
       {"saved_lsn", status.saved.to_string()},

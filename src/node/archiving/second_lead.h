@@ -15,10 +15,9 @@ class SecondLead {
   SecondLead(Storage& storage, Links& links, LogSender& sender, const ArchiveDuty& first,
              Retention retention);
 
-  [[nodiscard]] ArchiveDuty& duty() { return duty_; }
+  [[nodiscard]] const ArchiveDuty& duty() const { return duty_; }
   // As Archiver::drain(), but it waits only briefly, and not at all for a repository that is in trouble.
   void drain(Instant deadline, const std::stop_token& stop);
-  [[nodiscard]] bool fenced() const { return presence_.fenced(); }
   [[nodiscard]] SecondRepoStatus status() const;
 
  private:

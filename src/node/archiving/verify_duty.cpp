@@ -76,8 +76,7 @@ Result<> verify_now(Links& links, RepositoryLink& link, const std::stop_token& s
 
 void run(Standing& standing, Links& links, RepositoryLink& link, const std::stop_token& stop) {
   for (std::size_t looks_overdue = 0; await_next_look(links, stop);) {
-    const auto rank =
-        links.joined && standing.view().serving() && !links.records.follows() ? rank_of(links) : std::nullopt;
+    const auto rank = links.joined && standing.view().serving() ? rank_of(links) : std::nullopt;
     looks_overdue = rank && is_due(links, link, stop).value_or(false) ? looks_overdue + 1 : 0;
     if (!rank || looks_overdue <= 2 * *rank) continue;
     const std::stop_source ended;

@@ -81,9 +81,6 @@ Result<> Instance::admit_write(bool frees_space) const {
 Result<> Instance::open_sql() {
   if (sql_) return {};
   sql::EngineOptions options{.shut_out_last_release = links_.shut_out_last_release, .slots = &slots_};
-  superuser_ = {config_.superuser, ScramVerifier::from_password(config_.superuser_password.value).to_string(),
-                true, true};
-  options.site_superuser = [this] { return links_.follows() ? &superuser_ : nullptr; };
   options.subscriber = &subscriptions_;
   options.temporary_dir = config_.data_dir / data_folder::kTemporary;
   options.read_only = links_.read_only;
@@ -131,7 +128,8 @@ Result<> Instance::promote(LogSender& sender, const ShardRecord& record) {
   cache_->start_writing();
   TRY(database_.start_writing());
   TRY(open_sql());
-  TRY(sql_->bootstrap(superuser_.name, superuser_.verifier, record.id));
+  const std::string verifier = ScramVerifier::from_password(config_.superuser_password.value).to_string();
+  TRY(sql_->bootstrap(config_.superuser, verifier, record.id));
   refuses_writes_ = links_.read_only;  // Only now, as the copy has a password of its own.
   return slots_.lead(
       {.shard_id = record.id,

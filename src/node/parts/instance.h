@@ -26,8 +26,6 @@ struct InstanceLinks {
   changes::SlotLinks slots;
   // Whether a damaged page will be mended once replay has ended.
   std::function<bool()> mends_after_replay = [] { return false; };
-  // Whether the catalog is still that of the shard that this one follows, or followed.
-  std::function<bool()> follows = [] { return false; };
   bool read_only = false;  // See Origin.
 };
 
@@ -81,7 +79,6 @@ class Instance {
   const InstanceLinks links_;
   std::atomic<LogSender*> sender_ = nullptr;
   std::atomic<bool> refuses_writes_ = false;
-  sql::Role superuser_;
   Histogram commit_times_;
   mutable Mutex mutex_;
   std::vector<PageId> noted_damage_;  // Guarded by mutex_.

@@ -38,10 +38,6 @@ InstanceLinks Service::links_for_instance() {
     return standing_.view().activity == Standing::Activity::kLeading &&
            primary_mends_itself(*links_.records.known());
   };
-  links.follows = [this] {
-    const ShardRecord record = *links_.records.known();
-    return !record.follows.empty() || record.given_numbers;
-  };
   links.slots.ask_primary = [this](ByteView request, Instant deadline,
                                    const std::stop_token& stop) -> Result<Bytes> {
     const ShardRecord record = *links_.records.known();

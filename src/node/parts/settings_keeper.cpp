@@ -5,7 +5,6 @@
 #include "log/data_folder.h"
 #include "node/parts/links.h"
 #include "repo/archive/claim.h"
-#include "repo/archive/fence.h"
 #include "runtime/memory_limit.h"
 
 namespace tideline {
@@ -124,7 +123,6 @@ Result<> SettingsKeeper::Lead::change(const SettingChanges& changes, const std::
 
 Result<std::optional<repo::Keep>> SettingsKeeper::Lead::retention(WhichRepo which,
                                                                   const std::stop_token& stop) {
-  TRY(repo::require_unfenced(*links_.repo.one(which), history_.newest(), stop));
   const MemberFiles files = exchange(stop);
   return tideline::retention(TRY(settle(files, {}, stop)), files, which);
 }

@@ -76,7 +76,7 @@ bool Standing::end_turn_unless_leading() {
   return true;
 }
 
-Result<Promise<Result<>>> Standing::order(Mandate mandate, const Losses& losses, Order::Promotion promotion) {
+Result<Promise<Result<>>> Standing::order(Mandate mandate, const Losses& losses) {
   const std::scoped_lock lock(mutex_);
   if (closed_) return fail(ErrorCode::kStopped, "{} is stopping", name_);
   if (view_.state == NodeState::kPrimary)
@@ -85,7 +85,7 @@ Result<Promise<Result<>>> Standing::order(Mandate mandate, const Losses& losses,
   const bool starts_over = view_.activity == Activity::kLeading && !losses.members.empty();
   if ((is_leading(view_.activity) && !starts_over) || order_)
     return fail(ErrorCode::kConflict, "{} is already campaigning", name_);
-  order_ = std::make_shared<Order>(mandate, losses, std::move(promotion));
+  order_ = std::make_shared<Order>(mandate, losses);
   turn_.request_stop();
   return order_->outcome();
 }

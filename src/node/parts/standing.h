@@ -24,12 +24,7 @@ namespace tideline {
 // An operator's or a primary's request that this node lead.
 class Order {
  public:
-  using Promotion = std::function<Result<>(ShardRecord&)>;
-
-  Order(Mandate mandate, Losses losses, Promotion promotion = {})
-      : mandate_(mandate), losses_(std::move(losses)), promotion_(std::move(promotion)) {}
-  // For a shard that follows: what its claim changes in the record besides. Otherwise empty.
-  [[nodiscard]] const Promotion& promotion() const { return promotion_; }
+  Order(Mandate mandate, Losses losses) : mandate_(mandate), losses_(std::move(losses)) {}
   [[nodiscard]] Mandate mandate() const { return mandate_; }
   [[nodiscard]] const Losses& losses() const { return losses_; }
   [[nodiscard]] Promise<Result<>> outcome() const { return outcome_; }
@@ -39,7 +34,6 @@ class Order {
  private:
   Mandate mandate_;
   Losses losses_;
-  Promotion promotion_;
   Promise<Result<>> outcome_;
 };
 
@@ -89,8 +83,7 @@ class Standing {
   void end_turn();
   // Ends the turn, unless this node campaigns or leads.
   [[nodiscard]] bool end_turn_unless_leading();
-  [[nodiscard]] Result<Promise<Result<>>> order(Mandate mandate, const Losses& losses = {},
-                                                Order::Promotion promotion = {});
+  [[nodiscard]] Result<Promise<Result<>>> order(Mandate mandate, const Losses& losses = {});
   // Has the role thread run `work` as its next turn. The promise says whether it has, or never will.
   [[nodiscard]] Result<Promise<bool>> reserve_next_turn(std::function<void(const Turn&)> work);
   void end_turn_if_reserved();

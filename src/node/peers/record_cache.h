@@ -49,7 +49,6 @@ class RecordCache {
 
   // The newest that this node has seen, before its last restart if need be.
   [[nodiscard]] std::optional<ShardRecord> known() const;
-  [[nodiscard]] bool follows() const { return !known().value_or(ShardRecord()).follows.empty(); }
   // Why the last refresh failed; empty if it did not.
   [[nodiscard]] std::string error() const;
   // Whether the last refresh succeeded, or a later swap.

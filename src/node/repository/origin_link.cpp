@@ -148,12 +148,7 @@ Result<> OriginLink::fill(const Fill& fill, const std::stop_token& stop) {
   const std::size_t threads =
       std::clamp<std::size_t>(config_.cache_size / kCacheBytesForThread, kFewestThreads, kMostThreads);
   return use(&OriginLink::fill_trouble_, stop, [&](Opened& opened) {
-    return opened.pages->fill({.is_wanted = fill.is_wanted,
-                               .take = take,
-                               .on_trees_done = fill.on_trees_done,
-                               .threads = threads,
-                               .beside_reads = true},
-                              stop);
+    return opened.pages->fill({fill.is_wanted, take, fill.on_trees_done, threads}, stop);
   });
 }
 

@@ -5,7 +5,6 @@
 #include "base/logging.h"
 #include "node/common/time_limit.h"
 #include "repo/archive/claim.h"
-#include "repo/archive/fence.h"
 #include "repo/restore/end_witnesses.h"
 #include "repo/store/notices.h"
 
@@ -42,9 +41,7 @@ Result<Glance> read(repo::Repository& repository, const ShardRecord& record, con
   const Lsn end = TRY(index.end());
   const Result<> whole = witnesses.confirm_newest(index, end);
   if (wanted == Witnesses::kAll) TRY(whole);
-  const std::uint64_t notice = wanted == Witnesses::kPulses
-                                   ? TRY(repo::newest_notice(repository, repo::term_of(record.claimed), stop))
-                                   : 0;
+  const std::uint64_t notice = wanted == Witnesses::kPulses ? TRY(repo::newest_notice(repository, stop)) : 0;
   const Result<> intact = whole ? witnesses.confirm_intact(index, end, true) : whole;
   return Glance{{index.history(), end, notice},
                 intact ? std::nullopt : std::optional(intact.error()),

@@ -4,7 +4,6 @@
 
 #include "base/logging.h"
 #include "base/memory.h"
-#include "node/roles/archive_fill.h"
 #include "node/roles/archived_log.h"
 #include "node/roles/record_check.h"
 #include "repair/executor.h"
@@ -240,8 +239,6 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
     claim.abandoning_timeline = claim.claimed.number;
     claim.loss_before_abandoning = record.last_loss();
   }
-  if (predates_promotion(standing.report().history, claim))
-    claim.filled_from = filled_from(links.config.data_dir).source;
   TRY(fault_point("election.before_claim"));
   claim = TRY(links.records.swap(claim, standing.stopping()));
   Victory victory{.turn = TRY(standing.begin_own_turn(claim.claimed))};

@@ -21,8 +21,7 @@ struct Victory {
   bool alone = false;  // See starts_alone().
   bool predates_rollback = false;
   std::string predecessor;
-  Names lost;                       // As an operator declared.
-  std::optional<WhichRepo> fenced;  // It leads only to archive its last log there; see site_fence.h.
+  Names lost;  // As an operator declared.
 };
 
 // Steps 1 to 3, and fetching the best log. `probed` is what `record` was judged by.

@@ -41,20 +41,4 @@ Result<> pass_given_numbers(const Path& data_dir, Log& log, txn::Database& datab
   return sync_directory(data_dir);
 }
 
-Result<> pass_given_numbers(RecordCache& records, Log& log, txn::Database& database,
-                            const std::stop_token& stop) {
-  const std::optional<Bytes> given = records.known()->given_numbers;
-  if (!given) return {};
-  if (!given->empty()) TRY(TRY(sql::GivenNumbers::decode(*given)).pass(database));
-  if (!log.saved().wait(log.end(), kNever, stop)) return fail(ErrorCode::kStopped, "the turn ended");
-  TRY(fault_point("promote.numbers_passed"));
-  const auto forget = [own = log.history().newest()](ShardRecord& record) -> Result<> {
-    if (record.claimed != own) return fail(ErrorCode::kStopped, "a newer timeline was claimed");
-    record.given_numbers.reset();
-    return {};
-  };
-  TRY(records.update(forget, stop));
-  return {};
-}
-
 }  // namespace tideline

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "log/log.h"
-#include "node/peers/record_cache.h"
 #include "sql/catalog/given_numbers.h"
 
 namespace tideline {
@@ -14,9 +13,6 @@ namespace tideline {
 
 // On every start as primary, before it lets a client in or hands out a page.
 [[nodiscard]] Result<> pass_given_numbers(const Path& data_dir, Log& log, txn::Database& database,
-                                          const std::stop_token& stop);
-// The same for those that a promotion has left in the shard's record.
-[[nodiscard]] Result<> pass_given_numbers(RecordCache& records, Log& log, txn::Database& database,
                                           const std::stop_token& stop);
 
 }  // namespace tideline

@@ -5,7 +5,6 @@
 #include "node/common/time_limit.h"
 #include "node/common/waiting.h"
 #include "node/peers/standbys.h"
-#include "node/roles/archive_fill.h"
 #include "node/roles/copies.h"
 #include "node/roles/page_sources.h"
 #include "node/roles/shared_origin.h"
@@ -285,8 +284,6 @@ class Follower {
     }
     TRY(or_give_up(std::move(outcome)));
     if (method == RejoinMethod::kResync) repairs_.resync_wanted = ResyncCause::kNone;
-    if (method == RejoinMethod::kResync)
-      TRY(note_fill(config_.data_dir, links_.records.known()->filled_from, primary_.saved));
     RewindSummary summary = repairs_.last_rewind();
     summary.pages = repair.diverged_pages();
     if (method == RejoinMethod::kRewind) report_info("rewind.done", "copied {} pages", summary.pages);

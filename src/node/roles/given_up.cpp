@@ -9,6 +9,7 @@
 namespace tideline {
 namespace {
 
+constexpr std::size_t kMostListedCommits = 200'000;
 constexpr std::uint64_t kProgressBytes = 16 * kMiB;
 
 }  // namespace
@@ -72,7 +73,10 @@ Result<> GivenUpReader::take(const Record& record) {
   Discarded& discarded = found.discarded;
   TRY(found.numbers.add(record));
   TRY(add_commit(discarded, record));
-  limit_commits(discarded);
+  if (auto& commits = discarded.commits; commits.size() > kMostListedCommits) {
+    discarded.unlisted_bytes = commits[kMostListedCommits / 2 - 1].position.bytes_since(discarded.fork);
+    commits.erase(commits.begin(), commits.begin() + kMostListedCommits / 2);
+  }
   if (at_.offset() / kProgressBytes != record.end.offset() / kProgressBytes)
     progress_(at_.bytes_since(discarded.fork), discarded.log_bytes);
   at_ = record.end;

@@ -11,7 +11,6 @@
 #include "node/roles/copies.h"
 #include "node/roles/identity.h"
 #include "node/roles/notices.h"
-#include "node/roles/site_fence.h"
 #include "node/roles/write_stop.h"
 #include "repair/damaged_pages.h"
 #include "repo/archive/archive_reader.h"
@@ -119,7 +118,6 @@ Result<> Leader::run(const std::string& why, Order* order) {
   if (!promoted && !mending_.mend_before_retry(instance.cache(), turn_.stop)) TRY(service_.check_instance());
   TRY(promoted);
   TRY(pass_given_numbers(config_.data_dir, log, instance.database(), turn_.stop));
-  TRY(pass_given_numbers(links_.records, log, instance.database(), turn_.stop));
   service_.clients->hold_logins({});
   TRY(fault_point("promotion.writable"));
   serve_copies(standing_, links_, service_);
@@ -302,10 +300,6 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
   Log& log = storage_.log();
   Instance& instance = *service_.instance();
   for (bool open = false; !turn_.stop.stop_requested();) {
-    if (const std::optional<WhichRepo> fenced = fence_met()) {
-      stand_down(*fenced, *this, storage_, standing_, links_, service_, turn_.stop);
-      return fail(ErrorCode::kStopped, "another site was promoted");
-    }
     if (const std::string asker = take_stop_asker(); !asker.empty()) {
       stop_writes_for(asker, *this, storage_, standing_, links_, service_, turn_.stop);
       (void)take_stop_asker();  // Whoever still wants a stop asks again.
@@ -470,12 +464,6 @@ void Leader::stop_writes(std::string asker) {
   stop_asker_ = std::move(asker);
 }
 
-std::optional<WhichRepo> Leader::fence_met() const {
-  if (second_ && second_->fenced()) return WhichRepo::kSecond;
-  if (presence_ && presence_->fenced()) return WhichRepo::kFirst;
-  return victory_.fenced;
-}
-
 std::string Leader::take_stop_asker() {
   const MutexLock lock(mutex_);
   return std::exchange(stop_asker_, {});
@@ -486,10 +474,6 @@ bool Leader::drain_archive(Instant deadline, const std::stop_token& stop) {
   const bool drained = !archiver_ || archiver_->drain(deadline, stop);
   if (second_) second_->drain(deadline, stop);
   return drained;
-}
-
-bool Leader::drain_archive(WhichRepo only, Instant deadline, const std::stop_token& stop) {
-  return (only == WhichRepo::kFirst ? *archiver_ : second_->duty()).drain(deadline, stop);
 }
 
 bool Leader::confirm_archived(Lsn to, Instant deadline, const std::stop_token& stop) {

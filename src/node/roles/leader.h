@@ -48,7 +48,6 @@ class Leader {
   [[nodiscard]] SyncKeeper& sync_keeper() const { return *sync_keeper_; }
   // Whether all that is saved now was archived in time.
   [[nodiscard]] bool drain_archive(Instant deadline, const std::stop_token& stop);
-  [[nodiscard]] bool drain_archive(WhichRepo only, Instant deadline, const std::stop_token& stop);
   // The same for the log before `to`, which must not have gone only into a stale copy of the repository.
   [[nodiscard]] bool confirm_archived(Lsn to, Instant deadline, const std::stop_token& stop);
   // At least all that the shard had saved when the call began. A deposed primary fails.
@@ -69,7 +68,6 @@ class Leader {
   void watch_for_successor(const std::stop_token& stop);
   [[nodiscard]] Result<> finish_replay(Lsn started);
   [[nodiscard]] Result<> tend(const std::string& reason, Order* order);
-  [[nodiscard]] std::optional<WhichRepo> fence_met() const;
   [[nodiscard]] std::string take_stop_asker();
   [[nodiscard]] Lsn standby_horizon(const std::vector<StandbyProgress>& standbys);
   [[nodiscard]] std::optional<std::string> reason_to_refuse_clients(

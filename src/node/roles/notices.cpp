@@ -7,7 +7,6 @@
 #include "base/logging.h"
 #include "node/common/time_limit.h"
 #include "node/config/settings.h"
-#include "repo/archive/fence.h"
 #include "repo/store/notices.h"
 #include "shard/losses.h"
 #include "shard/notice.h"
@@ -36,9 +35,8 @@ class Notice {
         while (sleep_for(links_.config.failover_timeout / 4, done) && !ask_members(patience, done)) continue;
         enough.source().request_stop();
       });
-      in_repository_ = repo::store_notice(*links_.repo.repository(), repo::term_of(record_.claimed),
-                                          record_.generation, enough.token())
-                           .has_value();
+      in_repository_ =
+          repo::store_notice(*links_.repo.repository(), record_.generation, enough.token()).has_value();
     }
     if (count() >= kNoticeWitnesses || ask_members(patience, stop)) return {};
     Names silent;

@@ -1,7 +1,6 @@
 #include "node/roles/page_sources.h"
 
 #include "node/config/settings.h"
-#include "node/roles/archive_fill.h"
 #include "repair/log_excerpt.h"
 
 namespace tideline {
@@ -41,7 +40,7 @@ RepairFacts repair_facts(const Config& config, const DataFolder& folder, const S
           .log_end = folder.has_log() ? std::optional(folder.log().end()) : std::nullopt,
           .primary = primary,
           .lossy_timeline = record.lossy_timeline,
-          .restored_timeline = restored_timeline_for(folder.control(), record),
+          .restored_timeline = record.restored_timeline,
           .rollback_timeline = record.rollback_timeline,
           .cache_bytes = config.cache_size,
           .redo_distance = config.redo_distance};

@@ -2,7 +2,6 @@
 
 #include "base/logging.h"
 #include "node/roles/archived_log.h"
-#include "node/roles/record_check.h"
 #include "shard/sync_set.h"
 
 namespace tideline {
@@ -56,14 +55,6 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
     return fail(ErrorCode::kInvalid, "that would leave no member; restore the shard");
   std::erase_if(record.barred, [&](const std::string& name) { return record.member(name) == nullptr; });
   if (record.members.size() < record.barred.size() + 2) record.barred.clear();  // Or nobody could lead.
-  if (!known.follows.empty()) {
-    const std::vector<NodeReport> reports =
-        TRY(ask_everyone(standing, links, record, {.patience = kPatience}));
-    TRY(check_against_members(known, reports));
-    record.revision = TRY(revision_to_replace(links, known, reports));
-    record.begin_epoch();
-    return links.records.swap(record, standing.stopping());
-  }
   record.timeline = {};  // Nobody knows any more which timeline was recorded, so all count.
 
   // The archive is read before the members are asked, since a primary may still be adding to both.

@@ -7,15 +7,12 @@
 #include "node/config/repo_settings.h"
 #include "node/duties/mending.h"
 #include "node/parts/missing_volume.h"
-#include "node/roles/archive_fill.h"
-#include "node/roles/archive_follower.h"
 #include "node/roles/follower.h"
 #include "node/roles/handover.h"
 #include "node/roles/identity.h"
 #include "node/roles/leader.h"
 #include "node/roles/peer_service.h"
 #include "node/roles/rollback.h"
-#include "node/roles/site_fence.h"
 #include "node/watches/health_watch.h"
 #include "repair/damaged_pages.h"
 #include "repo/restore/restore.h"
@@ -91,11 +88,6 @@ class Driver {
 
   Result<role::Event> perform(role::ReadRecord /*read*/) {
     ShardRecord record = TRY(links_.records.refresh(turn_.stop));
-    if (turn_.order && turn_.order->promotion()) TRY(turn_.order->promotion()(record));
-    if (!record.follows.empty()) {
-      standing_.end_turn();
-      return fail(only_follows());
-    }
     if (links_.is_member(record)) return role::RecordRead{std::move(record)};
     standing_.end_turn();
     return fail(ErrorCode::kDenied, "{} was removed from the shard", config_.name);
@@ -127,14 +119,10 @@ class Driver {
   // Once the claim is made, this returns only when the node has lost or been deposed.
   Result<> stand_for_election(const role::Stand& stand) {
     Order* const order = turn_.order.get();
-    TRY(require_unfenced(stand.record));
-    std::optional<WhichRepo> fenced;
-    if (!standing_.view().serving()) fenced = TRY(look_for_fence(links_, stand.record, standing_.stopping()));
     standing_.set_activity(Standing::Activity::kCampaigning);
     auto victory = campaign(storage_, standing_, links_, service_, stand.record, stand.reports,
                             order != nullptr ? order->mandate() : Mandate::kNone,
                             order != nullptr ? order->losses() : Losses());
-    if (victory) victory->fenced = fenced;
     const Result<> outcome =
         victory ? Leader(storage_, standing_, links_, service_, repairs_, *std::move(victory))
                       .run(stand.why, order)
@@ -178,9 +166,6 @@ Result<> get_ready(Storage& storage, Standing& standing, Links& links, Service& 
                    Mending& mending, const std::stop_token& stop) {
   const Result<> opened = storage.open_log();
   const ControlState state = storage.control().state();
-  // The shard was promoted while this node filled.
-  if (repo::is_unfinished_restore(state) && !filled_from(links.config.data_dir).source.empty())
-    repairs.resync_wanted = ResyncCause::kLogGone;
   const bool resync_wanted = repairs.resync_wanted != ResyncCause::kNone;
   if (!resync_wanted && state.condition == Condition::kUnusable) {
     if (service.instance() != nullptr) service.close_instance(NodeState::kCatchingUp, state.unusable_because);
@@ -214,10 +199,6 @@ Result<> get_ready(Storage& storage, Standing& standing, Links& links, Service& 
                     links.config.name, links.config.peer_address.to_string());
     service.close_instance(NodeState::kCatchingUp, reason);
     return fail(ErrorCode::kDenied, "{}", reason);
-  }
-  if (const Result<> unfenced = require_unfenced(*links.records.known()); !unfenced) {
-    service.close_instance(NodeState::kCatchingUp, unfenced.error().message);
-    return unfenced;
   }
   close_if_rolled_back(*links.records.known(), standing, service);
   return {};
@@ -257,8 +238,7 @@ Result<> check_volumes(Storage& storage, Standing& standing, const Links& links,
 bool is_restored_elsewhere(const ControlState& state, const ShardRecord& record, const Config& config) {
   const bool restored =
       state.shard_id.empty() && state.condition == Condition::kSound && !state.history.entries().empty();
-  return restored &&
-         (record.claimed != Timeline() || record.primary != config.name || !record.follows.empty());
+  return restored && (record.claimed != Timeline() || record.primary != config.name);
 }
 
 // A folder that knows its shard answers its peers without etcd, which lets them recover etcd.
@@ -276,7 +256,7 @@ Result<> join_shard(Storage& storage, Standing& standing, Links& links, const Re
         links.config.data_dir.string(), found.consistency_point, record.name, links.config.name);
   }
   // The others wait for the first node. If it answered, they would start the shard empty.
-  if (repo::is_unfinished_restore(found) && record.timeline == Timeline() && record.follows.empty()) {
+  if (repo::is_unfinished_restore(found) && record.timeline == Timeline()) {
     return fail(ErrorCode::kDenied,
                 "the restore into {} did not finish. Stop {}, and run the same restore again; or empty that "
                 "folder, to start the shard without data",
@@ -324,11 +304,6 @@ void run_roles(Storage& storage, Standing& standing, Links& links, Service& serv
       look_again_at_damage(storage, links);
     }
     has_volumes = ready.has_value();
-    if (ready && !links.records.known()->follows.empty() && !(turn->order && turn->order->promotion())) {
-      if (turn->order) turn->order->answer(fail(only_follows()));
-      follow_archive(storage, standing, links, service, repairs, *turn);
-      continue;
-    }
     if (ready && may_have_staged) ready = settle_rollback(storage, standing, links, repairs);
     may_have_staged = may_have_staged && !ready;
     if (ready) ready = get_ready(storage, standing, links, service, repairs, mending, turn->stop);

@@ -14,7 +14,6 @@
 #include "repair/staged_rollback.h"
 #include "repo/archive/archive_reader.h"
 #include "repo/archive/claim.h"
-#include "repo/archive/fence.h"
 #include "repo/restore/past_pages.h"
 #include "repo/restore/reader_lease.h"
 #include "runtime/fault.h"
@@ -35,17 +34,13 @@ Lsn fork_of(const History& own, const repo::RestorePlan& plan) {
 }
 
 // A restore left the pages blank that were free then. No version or log tells which of them were in use
-// earlier, and an earlier backup would fill others that the nodes have blank (I1). A shard that was promoted
-// began with a restore too.
+// earlier, and an earlier backup would fill others that the nodes have blank (I1).
 Result<> require_no_restore_since(Lsn position, const History& history, const ShardRecord& record) {
-  std::uint64_t term = 0;
   for (const auto& [timeline, start] : history.entries()) {
-    const bool promoted = std::exchange(term, repo::term_of(timeline)) < repo::term_of(timeline);
-    if ((timeline.number > record.restored_timeline && !promoted) || start < position) continue;
+    if (timeline.number > record.restored_timeline || start < position) continue;
     return fail(ErrorCode::kUnsupported,
-                "the shard was {} since that target or its full backup. Stop "
-                "it, and use `tideline restore --reuse` and `tideline rollback NODE`",
-                promoted ? "promoted" : "rolled back to a restored folder");
+                "the shard was rolled back to a restored folder since that target or its full backup. Stop "
+                "it, and use `tideline restore --reuse` and `tideline rollback NODE`");
   }
   return {};
 }

@@ -125,8 +125,6 @@ Result<> PageCheck::mend_as_primary(PageRange range, const std::set<std::string>
 }
 
 Result<> PageCheck::check(PageRange range, const std::stop_token& stop) {
-  // Its nodes may have been filled from different backups.
-  if (links_.records.follows()) return fail(ErrorCode::kUnavailable, "the shard follows another");
   std::size_t nodes = 0;
   PageComparison comparison = TRY(compare_with(links_, 1, range, nodes, stop));
   if (comparison.difference_count > 0)

@@ -9,9 +9,6 @@
 
 namespace tideline {
 
-// Among NodeStatus::certificate_ends.
-inline constexpr const char* kAuthorityInEtcd = "authority in the running etcd";
-
 // `serve-etcd` leaves here the authority that it started with, since etcd reads that only once.
 [[nodiscard]] inline Path etcd_authority_copy(const Config& config) {
   return config.data_dir.string() + ".etcd-authority";

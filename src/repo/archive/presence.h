@@ -44,9 +44,6 @@ class Presence {
     return !second_look_ || second_look_->wait(to, deadline, stop);
   }
 
-  // Another shard was promoted in this one's place. It leaves no more pulses then.
-  [[nodiscard]] bool fenced() const { return fenced_; }
-
   // Why the pulse, the count or the second look has not worked for that long. Archived log is kept meanwhile.
   [[nodiscard]] std::optional<Error> failure(Duration at_least = 5s) const;
 
@@ -77,7 +74,6 @@ class Presence {
   Pulse pulse_;
   ClockWatch clock_;
   bool in_conflict_ = false;
-  std::atomic<bool> fenced_ = false;
   std::map<Timeline, Watched> watched_;
   std::vector<Timeline> silent_;  // Predecessors and dismissed rivals, whose pulses are to go.
   bool others_run_ = false;

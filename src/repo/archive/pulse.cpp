@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "repo/archive/fence.h"
 #include "repo/store/names.h"
 
 namespace tideline::repo {
@@ -197,11 +196,7 @@ Result<LastPulses> read_last_pulses(Repository& repository, const std::stop_toke
 }
 
 Result<std::vector<Pulse>> read_pulses(Repository& repository, const std::stop_token& stop) {
-  std::vector<Pulse> pulses = TRY(read_last_pulses(repository, stop)).intact;
-  // A shard that was replaced may have had one under way.
-  const std::uint64_t term = pulses.empty() ? 0 : term_of(pulses.back().timeline());
-  std::erase_if(pulses, [&](const Pulse& pulse) { return term_of(pulse.timeline()) < term; });
-  return pulses;
+  return TRY(read_last_pulses(repository, stop)).intact;
 }
 
 Result<> store_pulse(Repository& repository, const Pulse& pulse, const std::stop_token& stop) {

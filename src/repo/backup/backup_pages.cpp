@@ -69,7 +69,7 @@ Result<> BackupPages::read_some(std::vector<PageId> pages, const Choice& choice,
     TRY(fault_point("restore.piece"));
     const std::string key = link.folder.key(*piece);
     const auto fetch = [&]() -> Result<OpenPiece> {
-      return OpenPiece::of(TRY(StoredObject::open(repository_, cache.link(), key, stop)), slice_pages_);
+      return OpenPiece::of(TRY(StoredObject::open(repository_, key, stop)), slice_pages_);
     };
     const auto open = TRY(cache.get<OpenPiece>(key, fetch, stop));
     const auto slot_of = [&](PageId id) { return open->slots[number_of(id) % slice_pages_]; };

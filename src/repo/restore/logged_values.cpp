@@ -26,8 +26,8 @@ Result<> LoggedValues::in_batches(std::vector<LoggedValue> values, std::size_t t
 Result<> LoggedValues::read(const Batch& batch, const std::function<char*(PageId)>& place_of,
                             const std::stop_token& stop) const {
   const auto object = TRY(cache_.get<StoredObject>(
-      batch.chunk.key,
-      [&] { return StoredObject::open(archive_.repository(), cache_.link(), batch.chunk.key, stop); }, stop));
+      batch.chunk.key, [&] { return StoredObject::open(archive_.repository(), batch.chunk.key, stop); },
+      stop));
   std::vector<ByteRange> records;
   records.reserve(batch.values.size());
   for (const LoggedValue& value : batch.values)

@@ -1,7 +1,5 @@
 #include "repo/restore/past_pages.h"
 
-#include <ranges>
-
 #include "repo/backup/backup_pages.h"
 #include "repo/restore/logged_values.h"
 #include "repo/runs/run_cover.h"
@@ -11,7 +9,6 @@ namespace tideline::repo {
 namespace {
 
 constexpr std::size_t kRequestsAtOnce = 16;
-constexpr std::size_t kZonesKept = 8;
 
 // A page on its way. It is its backup copy, or the value that its change points to, with that change on top.
 struct Draft {
@@ -92,7 +89,6 @@ class FetchedPages final : public PastPages {
       return {};
     }));
     page_count_ = std::max(backed_up_pages(), page_count_of(cover_.runs()));
-    zones_ = zones_of(cover_.runs(), page_count_, memory_bytes_ / 2 / kZonesKept, backup_.slice_pages());
     return {};
   }
 
@@ -102,22 +98,14 @@ class FetchedPages final : public PastPages {
   Result<> read(std::span<const PageId> pages, ByteSpan into, const std::stop_token& stop) override {
     Drafts drafts = drafts_of(pages, into.data());
     std::vector<PageRange> ranges;
-    std::vector<std::shared_ptr<const ZoneChanges>> held;
-    for (Draft& draft : drafts) {
-      const PageId id = draft.id;
-      // What a fill has fetched spares a request to every run.
-      if (auto changes =
-              number_of(id) < page_count_ ? zone_changes_.find<ZoneChanges>(key_of(*zone_of(id))) : nullptr) {
-        attach(from_slice_of(id, *held.emplace_back(std::move(changes))), {&draft, 1});
-        continue;
-      }
+    for (const PageId id : pages) {
       if (ranges.empty() || ranges.back().first + ranges.back().count != id) ranges.push_back({id, 0});
       ++ranges.back().count;
     }
     // Side by side, since a round trip costs more than the backup's copy of a page that has since been
     // cleared.
     Bytes list;
-    TRY(parallel_for("past-pages", 2, ranges.empty() ? 1 : 2, [&](std::size_t job) -> Result<> {
+    TRY(parallel_for("past-pages", 2, 2, [&](std::size_t job) -> Result<> {
       if (job == 0) return read_backup(drafts, false, stop);
       list = TRY(cover_.changes(ranges, stop));
       return {};
@@ -127,15 +115,13 @@ class FetchedPages final : public PastPages {
   }
 
   Result<> fill(const Fill& fill, const std::stop_token& stop) override {
-    cache_.link().put_in_background(stop);
     const std::uint64_t slice_pages = backup_.slice_pages();
     const std::uint64_t slices = (page_count_ + slice_pages - 1) / slice_pages;
+    Zones zones{zones_of(cover_.runs(), page_count_, memory_bytes_ / 16, slice_pages),
+                FetchCache(memory_bytes_ / 4)};
     PutOff put_off{std::vector<std::vector<bool>>(slices)};
-    TRY(parallel_for("fill", fill.threads, 1 + slices, [&](std::size_t job) -> Result<> {
-      if (job > 0) return fill_trees(PageId{(job - 1) * slice_pages}, fill, put_off, stop);
-      for (const PageRange zone : zones_ | std::views::take(fill.beside_reads ? kZonesKept - 1 : 0))
-        TRY(changes_in(zone, stop));
-      return {};
+    TRY(parallel_for("fill", fill.threads, slices, [&](std::size_t slice) {
+      return fill_trees(PageId{slice * slice_pages}, zones, fill, put_off, stop);
     }));
     if (fill.on_trees_done) TRY(fill.on_trees_done());
     TRY(parallel_for("fill", fill.threads, slices, [&](std::size_t slice) {
@@ -148,6 +134,10 @@ class FetchedPages final : public PastPages {
   }
 
  private:
+  struct Zones {
+    std::vector<PageRange> ranges;
+    FetchCache changes;
+  };
   // The values that the first pass of a fill has met.
   struct PutOff {
     std::vector<std::vector<bool>> in_backup;  // By slice, and then by place.
@@ -155,7 +145,7 @@ class FetchedPages final : public PastPages {
     Mutex mutex;  // For adding to the last.
   };
 
-  void attach(ByteView list, std::span<Draft> drafts) const {
+  void attach(ByteView list, Drafts& drafts) const {
     Decoder in(list);
     for (auto draft = drafts.begin(); auto change = PageChange::decode(in);) {
       while (draft != drafts.end() && draft->id < change->edit.page) ++draft;
@@ -218,34 +208,27 @@ class FetchedPages final : public PastPages {
     return pages.empty() ? Result<>() : fill.take(pages);
   }
 
-  std::vector<PageRange>::const_iterator zone_of(PageId id) const {
-    return std::ranges::upper_bound(zones_, id, {}, &PageRange::first) - 1;
-  }
-  static std::string key_of(PageRange zone) { return std::to_string(number_of(zone.first)); }
-  // Those of the page's zone, from its slice on.
-  ByteView from_slice_of(PageId id, const ZoneChanges& changes) const {
-    const std::size_t slice = (number_of(id) - number_of(zone_of(id)->first)) / backup_.slice_pages();
-    return ByteView(changes.list).substr(changes.slice_starts[slice]);
-  }
-
-  Result<std::shared_ptr<const ZoneChanges>> changes_in(PageRange zone, const std::stop_token& stop) {
+  Result<std::shared_ptr<const ZoneChanges>> changes_in(PageRange zone, Zones& zones,
+                                                        const std::stop_token& stop) {
     const auto fetch = [&]() -> Result<ZoneChanges> {
       return ZoneChanges(TRY(cover_.changes({&zone, 1}, stop)), zone, backup_.slice_pages());
     };
-    return zone_changes_.get<ZoneChanges>(key_of(zone), fetch, stop);
+    return zones.changes.get<ZoneChanges>(std::to_string(number_of(zone.first)), fetch, stop);
   }
 
-  Result<> fill_trees(PageId first, const Fill& fill, PutOff& put_off, const std::stop_token& stop) {
+  Result<> fill_trees(PageId first, Zones& zones, const Fill& fill, PutOff& put_off,
+                      const std::stop_token& stop) {
     const std::uint64_t slice_pages = backup_.slice_pages();
     std::vector<PageId> pages;
     for (PageId id = first; id < std::min(first + slice_pages, PageId{page_count_}); id = id + 1) {
       if (fill.is_wanted(id)) pages.push_back(id);
     }
     if (pages.empty()) return {};
-    const auto zone = zone_of(first);
-    const auto changes = TRY(changes_in(*zone, stop));
+    const auto next_zone = std::ranges::upper_bound(zones.ranges, first, {}, &PageRange::first);
+    const std::size_t slice_in_zone = (number_of(first) - number_of(next_zone[-1].first)) / slice_pages;
+    const auto changes = TRY(changes_in(next_zone[-1], zones, stop));
     Drafts drafts = drafts_of(pages);
-    attach(from_slice_of(first, *changes), drafts);
+    attach(ByteView(changes->list).substr(changes->slice_starts[slice_in_zone]), drafts);
     TRY(read_backup(drafts, true, stop));
 
     std::vector<bool>& in_backup = put_off.in_backup[number_of(first) / slice_pages];
@@ -261,8 +244,9 @@ class FetchedPages final : public PastPages {
     TRY(complete(drafts, stop));
     TRY(give(drafts, fill, stop));
     // So that the other threads need not all wait for it.
-    if (first == zone->first && zone + 1 != zones_.end() && zone[1].count > fill.threads * slice_pages)
-      TRY(changes_in(zone[1], stop));
+    if (slice_in_zone == 0 && next_zone != zones.ranges.end() &&
+        next_zone[-1].count > fill.threads * slice_pages)
+      TRY(changes_in(*next_zone, zones, stop));
     return {};
   }
 
@@ -303,8 +287,6 @@ class FetchedPages final : public PastPages {
   BackupPages backup_;
   RunCover cover_;
   std::uint64_t page_count_ = 0;
-  std::vector<PageRange> zones_;
-  FetchCache zone_changes_{memory_bytes_ / 2};
 };
 
 }  // namespace

@@ -23,8 +23,7 @@ class PastPages {
     std::function<Result<>(std::span<const PageBuffer>)> take;
     // Optional. Called once, when only large values are left.
     std::function<Result<>()> on_trees_done;
-    std::size_t threads = 32;   // Each takes up to 24 MiB.
-    bool beside_reads = false;  // It then fetches early what makes read() cheaper.
+    std::size_t threads = 32;  // Each takes up to 24 MiB.
   };
 
   // It reads the log that has no runs, which in a repository of 0.4.0 is all since the backup.

@@ -23,8 +23,6 @@ class Codec {
   Codec(std::string shard_id, Bytes master_key, int compression_level)
       : shard_id_(std::move(shard_id)), master_key_(std::move(master_key)), level_(compression_level) {}
 
-  [[nodiscard]] const std::string& shard_id() const { return shard_id_; }
-
   [[nodiscard]] Result<> encode(const std::string& key, ByteView contents, Blob& stored,
                                 Pace pace = Pace::kFlatOut) const;
   [[nodiscard]] Result<> encode_in_frames(const std::string& key, ByteView contents, const Framing& framing,

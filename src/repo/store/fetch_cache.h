@@ -7,7 +7,6 @@
 #include <unordered_map>
 
 #include "base/result.h"
-#include "repo/store/link_share.h"
 #include "runtime/sync.h"
 
 namespace tideline::repo {
@@ -34,8 +33,6 @@ class FetchCache {
     return std::static_pointer_cast<const T>(find_any(key));
   }
   void forget(const std::string& key);
-  // For the objects that are kept here.
-  LinkShare& link() { return link_; }
 
  private:
   struct Value {
@@ -56,7 +53,6 @@ class FetchCache {
                         const std::stop_token& stop);
 
   const std::uint64_t most_bytes_;
-  LinkShare link_;
   Mutex mutex_;
   CondVar fetched_;
   std::unordered_map<std::string, std::shared_ptr<Entry>> entries_ GUARDED_BY(mutex_);

@@ -5,19 +5,18 @@
 namespace tideline::repo {
 namespace {
 
-std::string folder_of(std::uint64_t term) { return term == 0 ? "notices" : fmt::format("notices-{}", term); }
+constexpr const char* kFolder = "notices";
 
 }  // namespace
 
-Result<> store_notice(Repository& repository, std::uint64_t term, std::uint64_t generation,
-                      const std::stop_token& stop) {
+Result<> store_notice(Repository& repository, std::uint64_t generation, const std::stop_token& stop) {
   TRY(repository.connect_to_write(stop));
-  return repository.put(fmt::format("{}/{}", folder_of(term), numbered_name<1>({generation})), {}, stop);
+  return repository.put(fmt::format("{}/{}", kFolder, numbered_name<1>({generation})), {}, stop);
 }
 
-Result<std::uint64_t> newest_notice(Repository& repository, std::uint64_t term, const std::stop_token& stop) {
+Result<std::uint64_t> newest_notice(Repository& repository, const std::stop_token& stop) {
   std::uint64_t newest = 0;
-  for (const auto& object : TRY(repository.list(folder_of(term), stop)).objects) {
+  for (const auto& object : TRY(repository.list(kFolder, stop)).objects) {
     if (const auto number = numbers_in<1>(object.name)) newest = std::max(newest, number->front());
   }
   return newest;

@@ -5,11 +5,9 @@
 
 namespace tideline::repo {
 
-// Each term (archive/fence.h) has another record, and so its own notices.
-[[nodiscard]] Result<> store_notice(Repository& repository, std::uint64_t term, std::uint64_t generation,
+[[nodiscard]] Result<> store_notice(Repository& repository, std::uint64_t generation,
                                     const std::stop_token& stop);
 // Zero if there is none.
-[[nodiscard]] Result<std::uint64_t> newest_notice(Repository& repository, std::uint64_t term,
-                                                  const std::stop_token& stop);
+[[nodiscard]] Result<std::uint64_t> newest_notice(Repository& repository, const std::stop_token& stop);
 
 }  // namespace tideline::repo

@@ -220,8 +220,6 @@ Result<const Codec*> Repository::codec(const std::stop_token& stop) {
   return shared_->codec.get();
 }
 
-Result<std::string> Repository::shard_id(const std::stop_token& stop) { return TRY(codec(stop))->shard_id(); }
-
 // An unmounted disk looks just like an empty one, so nothing counts as absent without this check.
 Result<> Repository::confirm_present(const std::stop_token& stop) {
   auto present = read_identity(stop);

@@ -63,7 +63,6 @@ class Repository {
   // The same, and makes the store ready for put().
   [[nodiscard]] Result<> connect_to_write(const std::stop_token& stop);
   [[nodiscard]] const std::string& url() const;
-  [[nodiscard]] Result<std::string> shard_id(const std::stop_token& stop);
   [[nodiscard]] bool is_s3() const { return url().starts_with("s3://"); }
   // See RepositoryOptions::all_read_frames.
   [[nodiscard]] bool writes_frames() const;

@@ -4,17 +4,15 @@
 
 namespace tideline::repo {
 
-Result<StoredObject> StoredObject::open(Repository& repository, LinkShare& link, std::string key,
-                                        const std::stop_token& stop, std::size_t directory_bytes) {
+Result<StoredObject> StoredObject::open(Repository& repository, std::string key, const std::stop_token& stop,
+                                        std::size_t directory_bytes) {
   StoredObject object;
   Blob& scratch = task_local<ObjectBuffers>().scratch;
   if (auto directory = TRY(repository.get_directory(key, directory_bytes, scratch, stop))) {
-    object.link_ = &link;
     object.repository_ = &repository;
     object.directory_ = *std::move(directory);
   } else {
-    constexpr std::uint64_t kUsualBytes = 8 * kMiB;
-    TRY(link.read(kUsualBytes, stop, [&] { return repository.get(key, object.whole_, scratch, stop); }));
+    TRY(repository.get(key, object.whole_, scratch, stop));
   }
   object.key_ = std::move(key);
   return object;
@@ -32,16 +30,6 @@ std::size_t StoredObject::memory_bytes() const {
          2 * directory_.content_starts.size() * sizeof(std::uint32_t);
 }
 
-Result<ByteView> StoredObject::fetch(ByteRange part, const std::stop_token& stop) const {
-  ByteView bytes;
-  if (part.bytes == 0) return bytes;
-  TRY(link_->read(directory_.stored(directory_.holding(part)).bytes, stop, [&]() -> Result<> {
-    bytes = TRY(repository_->get_part(key_, directory_, part, task_local<ObjectBuffers>(), stop));
-    return {};
-  }));
-  return bytes;
-}
-
 Result<> StoredObject::read(std::span<const ByteRange> ranges, std::uint64_t gap_bytes, const Take& take,
                             const std::stop_token& stop) const {
   for (std::size_t next = 0; next < ranges.size();) {
@@ -51,7 +39,9 @@ Result<> StoredObject::read(std::span<const ByteRange> ranges, std::uint64_t gap
     for (; next < ranges.size() && ranges[next].offset <= to + gap_bytes; ++next)
       to = std::max(to, ranges[next].end());
     if (to > size()) return damaged("it is too short");
-    const ByteView bytes = is_held_whole() ? whole_.view().substr(from) : TRY(fetch({from, to - from}, stop));
+    const ByteView bytes = is_held_whole() ? whole_.view().substr(from)
+                                           : TRY(repository_->get_part(key_, directory_, {from, to - from},
+                                                                       task_local<ObjectBuffers>(), stop));
     for (std::size_t i = first; i < next; ++i)
       TRY(take(i, bytes.substr(ranges[i].offset - from, ranges[i].bytes)));
   }

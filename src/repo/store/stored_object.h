@@ -1,6 +1,5 @@
 #pragma once
 
-#include "repo/store/link_share.h"
 #include "repo/store/repository.h"
 
 namespace tideline::repo {
@@ -12,8 +11,7 @@ class StoredObject {
   static constexpr std::size_t kRequestWorthBytes = kMiB;  // S3 sends so much in the time of a round trip.
 
   // A larger directory than expected costs a second request.
-  static Result<StoredObject> open(Repository& repository, LinkShare& link, std::string key,
-                                   const std::stop_token& stop,
+  static Result<StoredObject> open(Repository& repository, std::string key, const std::stop_token& stop,
                                    std::size_t directory_bytes = kUsualDirectoryBytes);
   static StoredObject in_memory(ByteView contents, Bytes note);
 
@@ -34,10 +32,6 @@ class StoredObject {
                               const std::stop_token& stop) const;
 
  private:
-  // Into this task's buffers.
-  Result<ByteView> fetch(ByteRange part, const std::stop_token& stop) const;
-
-  LinkShare* link_ = nullptr;
   Repository* repository_ = nullptr;
   std::string key_;
   FrameDirectory directory_;

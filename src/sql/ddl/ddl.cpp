@@ -172,8 +172,9 @@ std::optional<std::string> setting_value(const PgQuery__VariableSetStmt& stateme
   return value;
 }
 
-void adopt_catalog(txn::Transaction& transaction, const Catalog& catalog, const std::string& superuser,
+bool adopt_catalog(txn::Transaction& transaction, const Catalog& catalog, const std::string& superuser,
                    const std::string& verifier, const std::string& shard_id) {
+  if (!catalog.roles.empty() && catalog.shard_id == shard_id) return false;
   CatalogWriter writer(transaction);
   const StoredRole* known = catalog.find_role(superuser);
   StoredRole role = known != nullptr ? *known : StoredRole{.oid = writer.new_oid(), .name = superuser};
@@ -182,6 +183,7 @@ void adopt_catalog(txn::Transaction& transaction, const Catalog& catalog, const 
   writer.put(role);
   writer.put_shard_id(shard_id);
   if (catalog.roles.empty()) writer.put_casing(Casing::kUnicode15);
+  return true;
 }
 
 }  // namespace tideline::sql

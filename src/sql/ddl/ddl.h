@@ -33,8 +33,8 @@ void lock_tables(Runtime& runtime, const PgQuery__LockStmt& statement);
 // The name and value of a SET, as text. No value stands for DEFAULT.
 [[nodiscard]] std::optional<std::string> setting_value(const PgQuery__VariableSetStmt& statement);
 
-// Makes the catalog belong to this shard, with this superuser.
-void adopt_catalog(txn::Transaction& transaction, const Catalog& catalog, const std::string& superuser,
+// Makes the catalog belong to this shard, with this superuser. False if it already did.
+bool adopt_catalog(txn::Transaction& transaction, const Catalog& catalog, const std::string& superuser,
                    const std::string& verifier, const std::string& shard_id);
 
 }  // namespace tideline::sql

@@ -52,12 +52,9 @@ bool KeyRanges::append_single(std::size_t part, Bytes& key) {
   return true;
 }
 
-void KeyRanges::open(std::optional<TreeId> tree) {
+void KeyRanges::open() {
   empty_ = true;
-  started_ = ended_ = false;
-  tree_ = tree;
-  taken_ = 0;
-  next_ahead_ = ahead_.size();
+  started_ = false;
   // One whole key is the commonest path, and needs no copy.
   Bytes& prefix = path_.whole_keys && levels_.empty() ? from_ : prefix_;
   prefix.clear();
@@ -191,45 +188,18 @@ bool KeyRanges::next_prefix() {
   }
 }
 
-// The window grows, so that a scan that stops early has read little in vain.
-void KeyRanges::look_ahead(TreeId tree) {
-  constexpr std::size_t kMostAhead = 256;
-  constexpr std::size_t kMostBytes = 64 * kKiB;
-  txn::Transaction& transaction = slots_.execution.transaction();
-  ahead_.clear();
-  next_ahead_ = 0;
-  for (std::size_t bytes = 0; ahead_.size() < std::min(4 * taken_, kMostAhead) && bytes < kMostBytes;) {
-    ended_ = !next_prefix();
-    if (ended_) break;
-    bytes += ahead_.emplace_back(prefix_).size();
-    transaction.expect(tree, prefix_ + low_, prefix_.size());
-  }
-  transaction.read_expected();
-}
-
-const Bytes* KeyRanges::take_prefix() {
-  constexpr std::size_t kTakenSingly = 3;
-  if (taken_++ >= kTakenSingly && next_ahead_ == ahead_.size() && !ended_ && tree_ &&
-      txn::Transaction::prefetching_pays())
-    look_ahead(*tree_);
-  if (next_ahead_ < ahead_.size()) return &ahead_[next_ahead_++];
-  return !ended_ && next_prefix() ? &prefix_ : nullptr;
-}
-
 bool KeyRanges::next() {
-  const Bytes* const prefix = empty_ ? nullptr : take_prefix();
-  if (prefix == nullptr) return false;
+  if (empty_ || !next_prefix()) return false;
   if (!path_.whole_keys) {
-    from_.assign(*prefix) += low_;
-    until_.assign(*prefix) += high_;
+    from_.assign(prefix_) += low_;
+    until_.assign(prefix_) += high_;
   } else if (!levels_.empty()) {
-    from_ = *prefix;
+    from_ = prefix_;
   }
   return true;
 }
 
 void KeyRanges::close() noexcept {
-  ahead_.clear();
   for (const Level& level : levels_) {
     if (level.list) level.list->reset();
   }

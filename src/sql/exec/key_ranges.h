@@ -81,8 +81,7 @@ class KeyRanges {
 
   KeyRanges(Slots& slots, const AccessPath& path, Seek seek);
 
-  // Given the tree that is read, it has the leaves of the coming ranges fetched together, if that pays.
-  void open(std::optional<TreeId> tree = {});
+  void open();
   // Must not be called again once it has returned false.
   bool next();
   void close() noexcept;
@@ -105,8 +104,6 @@ class KeyRanges {
   bool evaluate_bounds();
   void evaluate_pattern(Value pattern);
   bool next_prefix();
-  const Bytes* take_prefix();
-  void look_ahead(TreeId tree);
   bool advance(std::size_t level, bool first);
 
   Slots& slots_;
@@ -121,12 +118,6 @@ class KeyRanges {
   Bytes until_;
   bool empty_ = true;
   bool started_ = false;
-  bool ended_ = false;  // There are no prefixes but those ahead.
-
-  std::optional<TreeId> tree_;
-  std::size_t taken_ = 0;
-  std::vector<Bytes> ahead_;
-  std::size_t next_ahead_ = 0;
 };
 
 }  // namespace tideline::sql

@@ -102,7 +102,7 @@ void TableScan::open() {
 
 void TableScan::open_table() {
   if (search_) return search_->open(tree_, table().tree);
-  ranges_.open(tree_);
+  ranges_.open();
   has_more_ranges_ = open_next_range() && !path_.has_one_range();
 }
 
