@@ -1,29 +1,36 @@
 #!/bin/bash
-# Builds the last release from this repository's history, once, for the upgrade test. The program
-# ends up as .cache/released/tideline. Without that history, as in a tarball, this only says so.
+# Builds earlier releases from this repository's history, once, for the upgrade tests. Each program
+# ends up as .cache/released/VERSION/tideline. Without that history, as in a tarball, this only says so.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-commit=abed9a619a708c88d267c4f8beb7359a42dc0a98 # 0.4.0
-folder=.cache/released
-[[ -x $folder/tideline && $(cat "$folder/commit" 2>/dev/null) == "$commit" ]] && exit 0
-rm -rf "$folder"
+do_without() {
+  if [[ -n ${TIDELINE_REQUIRE_TOOLS:-} ]]; then
+    echo "The upgrade tests are required, and $1." >&2
+    exit 1
+  fi
+  echo "Some upgrade tests are skipped: $1." >&2
+}
 
-if [[ ! -e .git ]] || ! git -c safe.directory="$PWD" cat-file -e "$commit^{commit}" 2>/dev/null; then
-  echo "The upgrade test is skipped: it needs commit ${commit:0:7}, which is not in this copy's history." >&2
-  exit 0
-fi
+build_release() {
+  local folder=.cache/released/$1 commit=$2
+  [[ -x $folder/tideline ]] && return
+  if [[ ! -e .git ]] || ! git -c safe.directory="$PWD" cat-file -e "$commit^{commit}" 2>/dev/null; then
+    do_without "commit ${commit:0:7} is not in this copy's history"
+    return
+  fi
 
-mkdir -p "$folder/source"
-git -c safe.directory="$PWD" archive "$commit" | tar -x -C "$folder/source"
-if cmake -G Ninja -S "$folder/source" -B "$folder/source/build" &&
-  ninja -C "$folder/source/build" -j "${JOBS:-$(scripts/jobs.sh)}" tideline; then
-  mv "$folder/source/build/bin/tideline" "$folder/"
-  echo "$commit" >"$folder/commit"
-  rm -rf "$folder/source"
-elif [[ -n ${TIDELINE_REQUIRE_TOOLS:-} ]]; then
-  echo "The upgrade test is required, and commit ${commit:0:7} does not build." >&2
-  exit 1
-else
-  echo "The upgrade test is skipped: commit ${commit:0:7} does not build." >&2
-fi
+  rm -rf "$folder" && mkdir -p "$folder/source"
+  git -c safe.directory="$PWD" archive "$commit" | tar -x -C "$folder/source"
+  if cmake -G Ninja -S "$folder/source" -B "$folder/source/build" &&
+    ninja -C "$folder/source/build" -j "${JOBS:-$(scripts/jobs.sh)}" tideline; then
+    mv "$folder/source/build/bin/tideline" "$folder/"
+    rm -rf "$folder/source"
+  else
+    do_without "commit ${commit:0:7} does not build"
+  fi
+}
+
+build_release 0.2.1 6eb3df99e4ea26542210a949f76d814792723860
+build_release 0.4.0 abed9a619a708c88d267c4f8beb7359a42dc0a98
+build_release 0.5.0 e55da5e9597f24accc809ab8f04e32d8a16131fa

@@ -2,17 +2,13 @@
 
 import shutil
 
-import harness
-import pytest
-from harness import RELEASED, eventually
+from harness import eventually, running_release
 
 DRAW = "SELECT nextval('{}') FROM generate_series(1, 3000)"
 
 
-@pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
-def test_a_rollback_finds_the_numbers_in_the_last_releases_log(new_shard, monkeypatch):
-    with monkeypatch.context() as released:
-        released.setattr(harness, "PROGRAM", RELEASED)
+def test_a_rollback_finds_the_numbers_in_the_last_releases_log(new_shard):
+    with running_release("0.4.0"):
         shard = new_shard().up(standbys=0)
         shard.sql("CREATE SEQUENCE kept; CREATE SEQUENCE altered; SELECT setval('kept', 5000000000)")
         shard.run("restore-point", "good")

@@ -1,9 +1,8 @@
 """Large values stay in the log's files, which each node keeps and collects."""
 
-import harness
 import psycopg
 import pytest
-from harness import RELEASED, STEADY, eventually
+from harness import STEADY, eventually, running_release
 
 ROWS = 1000
 SETTINGS = [STEADY, "redo_time=200ms", "archive_interval=200ms"]
@@ -114,10 +113,8 @@ def test_a_restore_that_reuses_a_folder_keeps_its_values(new_shard):
     assert shard.sql(AUDIT.replace("receipts", "more")) == [(3 * ROWS, 0)]
 
 
-@pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
-def test_values_of_the_last_release_give_their_pages_back_once_they_are_replaced(new_shard, monkeypatch):
-    with monkeypatch.context() as released:
-        released.setattr(harness, "PROGRAM", RELEASED)
+def test_values_of_the_last_release_give_their_pages_back_once_they_are_replaced(new_shard):
+    with running_release("0.4.0"):
         shard = new_shard().up(settings=SETTINGS)
         shard.sql(CREATE)
         shard.await_replay()

@@ -4,7 +4,7 @@ import subprocess
 
 import psycopg
 import pytest
-from harness import PATIENCE_S, RELEASED, STEADY, Payments, eventually, skip_without
+from harness import PATIENCE_S, STEADY, Payments, eventually, released_program
 
 FILL = """CREATE TABLE accounts (id bigserial PRIMARY KEY, note text);
 INSERT INTO accounts (note) SELECT repeat(md5(n::text), CASE n % 20 WHEN 0 THEN 300 ELSE 20 END)
@@ -88,10 +88,8 @@ def test_a_read_only_copy_fetches_what_is_read_and_outlasts_its_repository(origi
 
 
 def test_the_last_release_refuses_a_folder_that_lacks_pages(original, lone_node, folder):
-    if not RELEASED.exists():
-        skip_without("the last release")
     lone_node.run("restore", "--on-demand", "--into", folder / "data")
-    command = [RELEASED, "serve", "--config", lone_node.dir / "n1.toml", "--set", f"data_dir={folder}/data"]
+    command = [released_program("0.4.0"), "serve", "--config", lone_node.dir / "n1.toml", "--set", f"data_dir={folder}/data"]
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 1
     assert "version 7" in done.stderr

@@ -9,7 +9,6 @@ import subprocess
 import threading
 import tomllib
 
-import harness
 import psycopg
 import psycopg2
 import pytest
@@ -22,7 +21,16 @@ from consumers import (
     read_transaction,
     replication,
 )
-from harness import RELEASED, STEADY, Payments, connect, eventually, position, require_tool, sql
+from harness import (
+    STEADY,
+    Payments,
+    connect,
+    eventually,
+    position,
+    require_tool,
+    running_release,
+    sql,
+)
 from postgres import postgres_program
 
 PUBLISHED = (
@@ -482,10 +490,8 @@ def test_slots_outlive_etcd(steady_shard):
     assert first_transaction(shard.conninfo()) == [1]
 
 
-@pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
-def test_new_kinds_of_object_wait_for_the_upgrade_and_end_the_way_back(new_shard, monkeypatch):
-    with monkeypatch.context() as released:
-        released.setattr(harness, "PROGRAM", RELEASED)
+def test_new_kinds_of_object_wait_for_the_upgrade_and_end_the_way_back(new_shard):
+    with running_release("0.4.0"):
         shard = new_shard().up(settings=[STEADY])
     for name in ("n2", "n3"):
         shard.run("cluster", "stop", name)
@@ -507,8 +513,7 @@ def test_new_kinds_of_object_wait_for_the_upgrade_and_end_the_way_back(new_shard
 
     shard.run("cluster", "stop", "n1")
     shutil.rmtree(shard.dir / "n1")  # The old release would refuse this folder anyway.
-    with monkeypatch.context() as released:
-        released.setattr(harness, "PROGRAM", RELEASED)
+    with running_release("0.4.0"):
         shard.run("cluster", "start", "n1", check=False)
     eventually("it says why it stays out", lambda: "upgrade this program" in shard.reason("n1"))
     with pytest.raises(psycopg.OperationalError):

@@ -13,7 +13,7 @@ from pathlib import Path
 import harness
 import psycopg
 import pytest
-from harness import RELEASED, STEADY, Payments, connect, eventually, position, sql
+from harness import STEADY, Payments, connect, eventually, position, running_release, sql
 
 ACCOUNTS = f"""
 CREATE TABLE accounts (id int PRIMARY KEY, balance bigint NOT NULL);
@@ -88,10 +88,8 @@ def has_frames(shard):
     return any(map(is_framed, [*shard.dir.glob("repo/log/*/*/*"), *shard.dir.glob("repo/backups/*/pages/*")]))
 
 
-@pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
-def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, monkeypatch):
-    with monkeypatch.context() as released:
-        released.setattr(harness, "PROGRAM", RELEASED)
+def test_either_version_leads_the_other_and_nothing_is_lost(new_shard):
+    with running_release("0.4.0"):
         shard = new_shard().up(settings=["redo_time=1s"])
         shard.sql(ACCOUNTS)
         shard.run("backup", "create", "--checkpoint-spread", "1ms")
@@ -147,10 +145,8 @@ def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, monkeypat
     payments.check(copy.conninfo())
 
 
-@pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
-def test_the_old_version_reads_the_schema_that_the_new_one_writes(new_shard, monkeypatch):
-    with monkeypatch.context() as released:
-        released.setattr(harness, "PROGRAM", RELEASED)
+def test_the_old_version_reads_the_schema_that_the_new_one_writes(new_shard):
+    with running_release("0.4.0"):
         shard = new_shard().up()
         shard.sql(
             "CREATE TABLE t (id int PRIMARY KEY, a int NOT NULL, b int); INSERT INTO t VALUES (1, 2, 3)"
@@ -212,10 +208,8 @@ def test_nodes_and_commands_outlive_their_programs_file(folder, new_shard, monke
     payments.check(shard.conninfo())
 
 
-@pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
-def test_either_version_deletes_archived_log_under_the_other(new_shard, monkeypatch):
-    with monkeypatch.context() as released:
-        released.setattr(harness, "PROGRAM", RELEASED)
+def test_either_version_deletes_archived_log_under_the_other(new_shard):
+    with running_release("0.4.0"):
         shard = new_shard().up(standbys=1, settings=[STEADY, "redo_time=200ms"])
         shard.sql("CREATE TABLE receipts (body bytea)")
     shard.run("cluster", "stop", "n2")

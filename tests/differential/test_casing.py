@@ -1,8 +1,6 @@
 """Every character's cases and classes, and the rule of a shard that an older release made."""
 
-import harness
-import pytest
-from harness import RELEASED, sql
+from harness import running_release, sql
 
 CLASSES = ["alnum", "alpha", "blank", "cntrl", "digit", "graph", "lower", "print", "punct", "space", "upper"]
 
@@ -25,10 +23,8 @@ def test_every_character_is_as_in_postgresql(lone_node, postgres):
     assert compared > 15_000
 
 
-@pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
-def test_an_old_shard_and_its_restore_keep_their_rule(new_shard, monkeypatch):
-    with monkeypatch.context() as released:
-        released.setattr(harness, "PROGRAM", RELEASED)
+def test_an_old_shard_and_its_restore_keep_their_rule(new_shard):
+    with running_release("0.4.0"):
         shard = new_shard().up(standbys=0)
         shard.sql("CREATE TABLE payees (name text); CREATE UNIQUE INDEX ON payees (lower(name))")
         shard.sql("INSERT INTO payees VALUES ('MÜLLER'), ('Müller')")

@@ -1,14 +1,10 @@
 """Open bugs of backups and the archive."""
 
 import contextlib
-import os
 
 import harness
-import pytest
 from harness import eventually, position
 from known_issues import known_issue, shows_the_bug
-
-OLDEST_RELEASE = os.environ.get("TIDELINE_0_2_1_PROGRAM")
 
 
 @known_issue("where 0.3.0 has expired a quiet shard's log, a time before the next commit is refused")
@@ -30,9 +26,8 @@ def test_a_time_after_the_oldest_backup_restores_though_no_earlier_commit_is_lef
         assert lone_node.run("restore", "--dry-run", "--to-time", moment, check=False).returncode == 0
 
 
-@pytest.mark.skipif(not OLDEST_RELEASE, reason="TIDELINE_0_2_1_PROGRAM names no program")
 @known_issue("0.2.1 restores a backup that leaves free pages out into an unusable node")
-def test_the_oldest_release_refuses_a_newer_backup_or_serves_it(lone_node, new_shard, monkeypatch):
+def test_the_oldest_release_refuses_a_newer_backup_or_serves_it(lone_node, new_shard):
     lone_node.sql("CREATE TABLE job (k int); CREATE TABLE staging (k int PRIMARY KEY, note text)")
     lone_node.sql("INSERT INTO staging SELECT k, repeat('.', 200) FROM generate_series(1, 2000) k")
     with harness.connect(lone_node.conninfo()) as batch:
@@ -45,8 +40,7 @@ def test_the_oldest_release_refuses_a_newer_backup_or_serves_it(lone_node, new_s
         lone_node.down()
         batch.close()
     copy = new_shard("copy")
-    with monkeypatch.context() as oldest:
-        oldest.setattr(harness, "PROGRAM", OLDEST_RELEASE)
+    with harness.running_release("0.2.1"):
         with contextlib.suppress(AssertionError):
             copy.up("--from-repo", lone_node.dir / "repo", standbys=0)
             eventually("it gives up", lambda: copy.node("n1")["state"] == "unusable", 10)

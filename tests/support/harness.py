@@ -18,7 +18,6 @@ from bench.tools import free_ports
 
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("TIDELINE_PROGRAM", ROOT / "build/bin/tideline"))
-RELEASED = Path(os.environ.get("TIDELINE_RELEASED_PROGRAM", ROOT / ".cache/released/tideline"))
 SMALL = ("cache_size=64MiB", "log_buffer=8MiB", "archive_interval=100ms")
 STEADY = "failover_timeout=30s"  # No stall of the machine then moves a role. A crash still does, at once.
 PATIENCE_S = 90  # Only a hang takes this long.
@@ -59,6 +58,22 @@ def require_tool(name):
     if not found:
         skip_without(name)
     return found
+
+
+def released_program(version):
+    """An earlier release's, which scripts/released.sh builds."""
+    program = ROOT / ".cache/released" / version / "tideline"
+    if not program.exists():
+        skip_without(f"Tideline {version}")
+    return program
+
+
+@contextlib.contextmanager
+def running_release(version):
+    """Commands inside it, and the nodes that they start, run an earlier release."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(globals(), "PROGRAM", released_program(version))
+        yield
 
 
 def position(lsn):
