@@ -89,7 +89,8 @@ def test_a_read_only_copy_fetches_what_is_read_and_outlasts_its_repository(origi
 
 def test_the_last_release_refuses_a_folder_that_lacks_pages(original, lone_node, folder):
     lone_node.run("restore", "--on-demand", "--into", folder / "data")
-    command = [released_program("0.4.0"), "serve", "--config", lone_node.dir / "n1.toml", "--set", f"data_dir={folder}/data"]
+    old = released_program("0.4.0")
+    command = [old, "serve", "--config", lone_node.dir / "n1.toml", "--set", f"data_dir={folder}/data"]
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 1
     assert "version 7" in done.stderr

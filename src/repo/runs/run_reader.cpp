@@ -21,8 +21,7 @@ struct PartRead {
 
   Result<Bytes> list(FetchCache& cache, const std::stop_token& stop) const {
     const auto fetch = [&]() -> Result<OpenPart> {
-      return OpenPart::of(
-          TRY(StoredObject::open(*run->repository, cache.link(), key(), stop, part->directory_bytes)));
+      return OpenPart::of(TRY(StoredObject::open(*run->repository, key(), stop, part->directory_bytes)));
     };
     const auto open = part->held ? part->held : TRY(cache.get<OpenPart>(key(), fetch, stop));
     Bytes found;
