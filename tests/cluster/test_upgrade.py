@@ -1,4 +1,4 @@
-"""Replacing the program's file, and a rolling upgrade from the last release. See scripts/released.sh."""
+"""Replacing the program's file, and a rolling upgrade from the last releases. See scripts/released.sh."""
 
 import fcntl
 import random
@@ -19,6 +19,17 @@ ACCOUNTS = f"""
 CREATE TABLE accounts (id int PRIMARY KEY, balance bigint NOT NULL);
 INSERT INTO accounts SELECT n, 0 FROM generate_series(0, 19999) AS n;
 {Payments.TABLE}
+"""
+RECEIPTS = """
+CREATE TABLE receipts (id bigint PRIMARY KEY, body text) PARTITION BY RANGE (id);
+CREATE TABLE first_receipts PARTITION OF receipts FOR VALUES FROM (0) TO (100);
+CREATE TABLE later_receipts PARTITION OF receipts DEFAULT;
+CREATE FUNCTION give_receipt() RETURNS trigger LANGUAGE plpgsql AS
+  'BEGIN INSERT INTO receipts VALUES (NEW.id, repeat(md5(NEW.id::text), 150)); RETURN NULL; END';
+CREATE TRIGGER receipt AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION give_receipt()
+"""
+WRONG_RECEIPTS = """
+SELECT id FROM payments FULL JOIN receipts USING (id) WHERE body IS DISTINCT FROM repeat(md5(id::text), 150)
 """
 MOVE = "UPDATE accounts SET balance = balance + %s WHERE id = %s"
 AUDIT = "SELECT count(*), sum(balance), sum(balance * id) FROM accounts"
@@ -73,7 +84,7 @@ def load(jobs):
         run.result()
 
 
-OF_NEW_TYPES = [  # The last release would panic at reading any of these.
+OF_NEW_TYPES = [  # 0.4.0 would panic at reading any of these.
     "CREATE VIEW hours AS SELECT '9:00'::time",
     "CREATE VIEW positions AS SELECT ARRAY['0/0'::pg_lsn]",
     "CREATE TABLE outbox (writer xid8)",
@@ -88,10 +99,34 @@ def has_frames(shard):
     return any(map(is_framed, [*shard.dir.glob("repo/log/*/*/*"), *shard.dir.glob("repo/backups/*/pages/*")]))
 
 
-def test_either_version_leads_the_other_and_nothing_is_lost(new_shard):
-    with running_release("0.4.0"):
+def lead_beside_0_4_0(shard, upgraded):
+    shard.run("restore-point", "mixed")
+    for name in shard.standbys():
+        refusal = shard.heard("rollback", name, "--to-name", "mixed", "--dry-run")
+        assert "runs 0.4.0; upgrade it" in refusal.stderr
+    shard.run("switchover", "--to", upgraded)
+    assert "runs 0.4.0; upgrade it" in shard.heard("node", "finish-upgrade").stderr
+    for text in OF_NEW_TYPES:
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="must first run"):
+            shard.sql(text)
+
+
+def finish_upgrade_from_0_4_0(shard):
+    assert not has_frames(shard)
+    keep = ("backup", "keep", shard.json("backup", "list")[-1]["id"])
+    assert "finish-upgrade" in shard.refusal(*keep)
+    shard.run("node", "finish-upgrade")
+    shard.run(*keep)
+    eventually("a chunk has frames", lambda: has_frames(shard))
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, release):
+    with running_release(release):
         shard = new_shard().up(settings=["redo_time=1s"])
         shard.sql(ACCOUNTS)
+        if release == "0.5.0":
+            shard.sql(RECEIPTS)
         shard.run("backup", "create", "--checkpoint-spread", "1ms")
     anywhere = shard.conninfo()
     jobs = [(transfer, anywhere)] * 3 + [(audit, shard.conninfo(name)) for name in ("n1", "n2", "n3")]
@@ -112,15 +147,10 @@ def test_either_version_leads_the_other_and_nothing_is_lost(new_shard):
 
         settle()
         upgrade("n2")
-        shard.run("restore-point", "mixed")
-        for name in shard.standbys():
-            refusal = shard.heard("rollback", name, "--to-name", "mixed", "--dry-run")
-            assert "runs 0.4.0; upgrade it" in refusal.stderr
-        shard.run("switchover", "--to", "n2")
-        assert "runs 0.4.0; upgrade it" in shard.heard("node", "finish-upgrade").stderr
-        for text in OF_NEW_TYPES:
-            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="must first run"):
-                shard.sql(text)
+        if release == "0.4.0":
+            lead_beside_0_4_0(shard, "n2")
+        else:
+            shard.run("switchover", "--to", "n2")
         settle()
         for name in ("n3", "n2"):
             shard.run("switchover", "--to", name)
@@ -131,18 +161,16 @@ def test_either_version_leads_the_other_and_nothing_is_lost(new_shard):
         settle()
         upgrade("n1")
         upgrade("n3")
-        assert not has_frames(shard)
-        keep = ("backup", "keep", shard.json("backup", "list")[-1]["id"])
-        assert "finish-upgrade" in shard.refusal(*keep)
-        shard.run("node", "finish-upgrade")
-        shard.run(*keep)
-        eventually("a chunk has frames", lambda: has_frames(shard))
+        if release == "0.4.0":
+            finish_upgrade_from_0_4_0(shard)
 
     payments.check(anywhere)
     shard.await_archive()
     copy = new_shard("copy").up("--from-repo", shard.dir / "repo", standbys=0)
     assert copy.sql(AUDIT) == sql(anywhere, AUDIT)
     payments.check(copy.conninfo())
+    if release == "0.5.0":
+        assert copy.sql(WRONG_RECEIPTS) == sql(anywhere, WRONG_RECEIPTS) == []
 
 
 def test_the_old_version_reads_the_schema_that_the_new_one_writes(new_shard):
@@ -208,8 +236,9 @@ def test_nodes_and_commands_outlive_their_programs_file(folder, new_shard, monke
     payments.check(shard.conninfo())
 
 
-def test_either_version_deletes_archived_log_under_the_other(new_shard):
-    with running_release("0.4.0"):
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_either_version_deletes_archived_log_under_the_other(new_shard, release):
+    with running_release(release):
         shard = new_shard().up(standbys=1, settings=[STEADY, "redo_time=200ms"])
         shard.sql("CREATE TABLE receipts (body bytea)")
     shard.run("cluster", "stop", "n2")
