@@ -10,7 +10,8 @@ trap 'rm -rf "$work"' EXIT
 root=$work/debian/tideline
 docs=$root/usr/share/doc/tideline
 
-install -D -s "$build/bin/tideline" "$root/usr/bin/tideline"
+install -D "$build/bin/tideline" "$root/usr/bin/tideline"
+strip --strip-debug "$root/usr/bin/tideline" # The names of functions stay, for reports of crashes.
 install -D -m 644 -t "$root/lib/systemd/system" packaging/*.service
 install -D -m 644 -t "$root/etc/tideline" packaging/node.toml.example
 install -D -t "$root/DEBIAN" packaging/{postinst,prerm,postrm}

@@ -12,6 +12,7 @@
 #include "node/admin/routes.h"
 #include "node/watches/self_check.h"
 #include "runtime/background_log.h"
+#include "runtime/crash_report.h"
 #include "runtime/fault.h"
 #include "runtime/heap.h"
 #include "runtime/ownership.h"
@@ -69,6 +70,7 @@ Result<> serve(const ShardChoice& choice) {
   TRY(keep_owners_unless_hung(config));
   raise_descriptor_limit();
   keep_heaps_small();
+  report_crashes();
   report_in_background();
 
   report_info("node.starting", "{} of shard {}, Tideline {}, pid {}", config.name, config.shard,

@@ -14,6 +14,7 @@
 #include "base/logging.h"
 #include "runtime/address_space.h"
 #include "runtime/control_groups.h"
+#include "runtime/crash_report.h"
 #include "runtime/fault.h"
 #include "runtime/file.h"
 #include "runtime/futex.h"
@@ -36,6 +37,7 @@ std::optional<pthread_t> start_thread(std::string name, std::function<void()> bo
   const auto run = [](void* raw) -> void* {
     const std::unique_ptr<Work> work(static_cast<Work*>(raw));
     pthread_setname_np(pthread_self(), work->first.c_str());
+    const CrashStack crash_stack;
     work->second();
     return nullptr;
   };

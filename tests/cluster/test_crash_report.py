@@ -1,0 +1,17 @@
+"""A node that crashes says where."""
+
+import re
+import signal
+import subprocess
+
+import harness
+from harness import eventually
+
+
+def test_a_crash_is_logged_with_addresses_that_name_functions(lone_node):
+    lone_node.signal("n1", signal.SIGSEGV)
+    lone_node.await_state("n1", "down")
+    report = re.compile(r'event=crash message="signal 11 in \S+ at (.*)"')
+    addresses = eventually("the report", lambda: report.search((lone_node.dir / "n1.log").read_text()))[1]
+    named = subprocess.check_output(["addr2line", "-Cfie", harness.PROGRAM, *addresses.split()], text=True)
+    assert "run_program" in named
