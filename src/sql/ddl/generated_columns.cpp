@@ -21,13 +21,21 @@ void TableEditor::set_generation(Column& column, const Node& expression) {
   });
 }
 
-// Once all columns are there, since it may read later ones.
+// Once all columns are there, since in a new table it may read later ones.
 void TableEditor::generate_column(std::uint16_t index, const Node& expression) {
   Column& column = table_.columns[index];
   set_generation(column, expression);
   if (column.default_value.bound->volatility != Volatility::kImmutable)
     throw SqlError(sqlstate::kInvalidObjectDefinition, "generation expression is not immutable");
   if (is_new()) return;
+  // A rewrite computes the columns in their order. PostgreSQL does not know the later ones yet either.
+  (void)any_node(*column.default_value.bound, [&](const Expr& node) {
+    if (node.kind != ExprKind::kColumn || node.index < index) return false;
+    throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist",
+                   table_.columns[node.index].name)
+        .with_hint("Add it before the generated column that reads it.")
+        .at(node.location);
+  });
   sources_[index] = column.default_value.bound;  // Of the new row: see rewrite_rows().
   rewrites_ = true;
 }
