@@ -1,5 +1,8 @@
 #include "sql/error.h"
 
+#include <algorithm>
+#include <array>
+
 #include "pages/access.h"
 #include "sql/client.h"
 #include "txn/writer_limit.h"
@@ -53,14 +56,25 @@ SqlState state_of(const Error& error) {
 
 }  // namespace
 
-SqlError::SqlError(const Error& error) : state(state_of(error)), message(error.message) {}
+SqlError::SqlError(const Error& error)
+    : state(state_of(error)),
+      origin(error.code == ErrorCode::kUnsupported ? Origin::kRefusal : Origin::kStatement),
+      message(error.message) {}
+
+bool SqlError::follows_from_row() const {
+  if (origin != Origin::kStatement) return origin != Origin::kRefusalOfSession;
+  constexpr auto kClasses = std::to_array<std::string_view>({"0A", "0Z", "20", "21", "22", "23", "2F", "P0"});
+  return state == sqlstate::kLimitExceeded || std::ranges::count(kClasses, state.substr(0, 2)) > 0;
+}
 
 Diagnostic SqlError::to_diagnostic(std::string severity) const {
   return {std::move(severity), std::string(state), message, detail, hint, context, table, column, constraint};
 }
 
 SqlError unsupported(std::string_view what, int location) {
-  return SqlError(sqlstate::kFeatureNotSupported, "{} is not supported", what).at(location);
+  return SqlError(sqlstate::kFeatureNotSupported, "{} is not supported", what)
+      .with_origin(SqlError::Origin::kRefusal)
+      .at(location);
 }
 
 }  // namespace tideline::sql

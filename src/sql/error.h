@@ -101,6 +101,14 @@ inline constexpr SqlState kDataCorrupted = "XX001";
 struct Diagnostic;
 
 struct SqlError : std::exception {
+  enum class Origin : std::uint8_t {
+    kStatement,  // Its state tells what went wrong.
+    kRaised,     // By a routine, with whatever state it liked.
+    // PostgreSQL would have gone on, so no handler was written for it.
+    kRefusal,
+    kRefusalOfSession,  // The same, and another session may get an answer.
+  };
+
   template <class... Args>
   SqlError(SqlState code, fmt::format_string<Args...> text, Args&&... args)
       : state(code), message(fmt::format(text, std::forward<Args>(args)...)) {}
@@ -119,6 +127,13 @@ struct SqlError : std::exception {
     location = offset;
     return std::move(*this);
   }
+  SqlError with_origin(Origin its_origin) && {
+    origin = its_origin;
+    return std::move(*this);
+  }
+  [[nodiscard]] bool is_refusal() const { return origin >= Origin::kRefusal; }
+  // For one that an index's expression gives: whether all sessions get it for this row, at all times.
+  [[nodiscard]] bool follows_from_row() const;
   // Whether the same expression over the same values always gives it, unlike a cancel or a lack of memory.
   [[nodiscard]] bool follows_from_values() const {
     return state.starts_with("22") || state.starts_with("0A") || state.starts_with("54");
@@ -131,6 +146,7 @@ struct SqlError : std::exception {
   }
 
   SqlState state;
+  Origin origin = Origin::kStatement;
   std::string message;
   std::string detail;
   std::string hint;
@@ -142,7 +158,7 @@ struct SqlError : std::exception {
   std::shared_ptr<const std::string> own_state;
 };
 
-// 0A000: "`what` is not supported".
+// 0A000: "`what` is not supported". It is a refusal.
 [[nodiscard]] SqlError unsupported(std::string_view what, int location = -1);
 
 // The value of a Result, or its error thrown as a SqlError.

@@ -46,7 +46,7 @@ class LoadingEnvironment : public Environment {
 };
 
 [[noreturn]] Value refuse_unbound(const Call& call) {
-  throw SqlError(sqlstate::kFeatureNotSupported, "{}", call.text(1));
+  throw SqlError(sqlstate::kFeatureNotSupported, "{}", call.text(1)).with_origin(SqlError::Origin::kRefusal);
 }
 
 ExprPtr make_unbound(const std::string& text, Type type, const std::string& reason) {

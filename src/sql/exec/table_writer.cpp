@@ -63,6 +63,7 @@ TableWriter::TableWriter(Execution& execution, const Table& table, Trigger::Flag
   if (!table.unbound_reason.empty()) {
     throw SqlError(sqlstate::kFeatureNotSupported, "table \"{}\" cannot be written: {}", table.name,
                    table.unbound_reason)
+        .with_origin(SqlError::Origin::kRefusal)
         .with_hint("Drop the default, constraint or index that has this expression.");
   }
   if (table.calls_routines) execution.runs_statements = true;
@@ -222,7 +223,7 @@ void TableWriter::build_old_entry(const Index& index, const Value* row, ByteView
       build_entry(old_entry_, index, row, row_key);
     }
   } catch (const SqlError& error) {
-    if (index.is_valid() || !error.follows_from_values()) throw;
+    if (index.is_valid() || !error.follows_from_row()) throw;
     old_entry_.present = false;
     old_inverted_keys_.clear();
   }

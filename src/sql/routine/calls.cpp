@@ -98,6 +98,7 @@ Value invoke(Runtime& runtime, Oid oid, const Invocation& call, Arena& arena) {
   if (runtime.frame().is_for_index && (definer != 0 || !routine.settings.empty()) &&
       names_follow_role(runtime, routine)) {
     throw unsupported("in an index, a function whose names mean other objects for other roles")
+        .with_origin(SqlError::Origin::kRefusalOfSession)
         .with_hint("Qualify the names in its body with their schemas.");
   }
   const Value result = without_location([&] {
@@ -124,12 +125,7 @@ bool has_default_settings(Runtime& runtime) {
                             std::array{kCatalogSchemaOid, kPublicSchemaOid});
 }
 
-// An entry is erased by computing it again, perhaps in another session. So all must get what the defaults
-// give.
-Value invoke_for_index(Runtime& runtime, Oid oid, Invocation call, Arena& arena) {
-  call.is_for_index = true;
-  const Value own = invoke(runtime, oid, call, arena);
-  if (has_default_settings(runtime)) return own;
+Value invoke_under_defaults(Runtime& runtime, Oid oid, const Invocation& call, Arena& arena) {
   const std::size_t mark = runtime.settings.mark();
   for (const auto& [name, value] : {std::pair("extra_float_digits", "1"),
                                     {"IntervalStyle", "postgres"},
@@ -137,15 +133,31 @@ Value invoke_for_index(Runtime& runtime, Oid oid, Invocation call, Arena& arena)
                                     {"TimeZone", "UTC"},
                                     {"search_path", "public"}})
     runtime.settings.set(name, value, true);
+  const Value result = invoke(runtime, oid, call, arena);
+  runtime.settings.roll_back_to(mark);
+  return result;
+}
+
+// An entry is erased by computing it again, perhaps in another session. So all must get what the defaults
+// give, and only an error under those says that the row has no entry.
+Value invoke_for_index(Runtime& runtime, Oid oid, Invocation call, Arena& arena) {
+  call.is_for_index = true;
+  const std::size_t mark = runtime.settings.mark();
+  const bool is_default = has_default_settings(runtime);
+  std::optional<Value> entry;
   try {
-    if (identical(own, invoke(runtime, oid, call, arena))) {
-      runtime.settings.roll_back_to(mark);
-      return own;
-    }
+    if (is_default) return invoke(runtime, oid, call, arena);
+    entry = invoke_under_defaults(runtime, oid, call, arena);
+    if (identical(*entry, invoke(runtime, oid, call, arena))) return *entry;
   } catch (const SqlError& error) {
-    if (error.state != sqlstate::kUndefinedFunction && error.state != sqlstate::kUndefinedObject) throw;
+    runtime.settings.roll_back_to(mark);  // The writer of an unfinished index may go on.
+    const bool follows_settings = error.state == sqlstate::kUndefinedFunction ||
+                                  error.state == sqlstate::kUndefinedObject ||
+                                  (entry && error.follows_from_row());
+    if (is_default || !follows_settings) throw;
   }
   throw unsupported("in an index, a function whose result follows the session's settings")
+      .with_origin(SqlError::Origin::kRefusalOfSession)
       .with_hint("Give the function a SET clause for search_path, TimeZone or whichever it needs.");
 }
 

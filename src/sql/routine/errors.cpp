@@ -8,10 +8,15 @@ namespace {
 constexpr SqlState kRaised = "P0001";
 constexpr SqlState kAssertFailure = "P0004";
 
-bool covers(std::string_view condition, SqlState state) {
+bool may_be_caught(const SqlError& error, bool in_index) {
+  if (error.is_refusal() || (in_index && !error.follows_from_row())) return false;
+  const SqlState state = error.state;
+  if (error.origin == SqlError::Origin::kRaised) return state != sqlstate::kQueryCanceled;
   // A cancel or a shutdown must end the statement, and nobody should build on a damaged disk.
-  if (state.starts_with("57") || state == sqlstate::kIoError || state == sqlstate::kDataCorrupted)
-    return false;
+  return !state.starts_with("57") && state != sqlstate::kIoError && state != sqlstate::kDataCorrupted;
+}
+
+bool covers(std::string_view condition, SqlState state) {
   if (condition.empty()) return state != kAssertFailure;
   return condition == state || (condition.ends_with("000") && state.starts_with(condition.substr(0, 2)));
 }
@@ -50,7 +55,10 @@ Activation::Flow Activation::run_with_handlers(const Block& block) {
         const Override inside(may_commit_, false);
         flow = run(block.body);
       },
-      [&](const SqlError& thrown) { return handler_of(thrown) != block.handlers.end(); });
+      [&](const SqlError& thrown) {
+        return may_be_caught(thrown, runtime_.frame().is_for_index) &&
+               handler_of(thrown) != block.handlers.end();
+      });
   if (!error) return flow;
 
   must_catch_up_ = true;
@@ -64,6 +72,7 @@ Activation::Flow Activation::run_with_handlers(const Block& block) {
 
 SqlError Activation::error_of(const Raise& step) {
   SqlError error(kRaised, "");
+  error.origin = SqlError::Origin::kRaised;
   std::string state = step.state;
   std::string condition = step.condition;
   std::vector<ErrorPart> given;

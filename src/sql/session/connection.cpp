@@ -80,7 +80,8 @@ Diagnostic Connection::handle_failure(const SqlError& error, std::string_view ro
     diagnostic = timeouts_.last_words(running_);
   }
   // The node is stopping, or the client is gone.
-  if (error.state == sqlstate::kAdminShutdown || error.state == sqlstate::kCannotConnectNow)
+  if (error.origin != SqlError::Origin::kRaised &&
+      (error.state == sqlstate::kAdminShutdown || error.state == sqlstate::kCannotConnectNow))
     diagnostic.severity = "FATAL";
   if (killed_.stop_requested()) diagnostic = terminated().to_diagnostic("FATAL");
   if (running_) end_statement(diagnostic.sqlstate);

@@ -76,6 +76,7 @@ void require_library() {
   if (agrees) return;
   throw SqlError(sqlstate::kFeatureNotSupported,
                  "this shard's text follows Unicode 15.0, from which this program's ICU library departs")
+      .with_origin(SqlError::Origin::kRefusalOfSession)
       .with_hint("Use a build with ICU 72 or 73.");
 }
 
