@@ -368,6 +368,10 @@ void reindex(SchemaChange& change, const PgQuery__ReindexStmt& statement) {
 
 IndexBuild restart_index_build(SchemaChange& change, const PgQuery__ReindexStmt& statement) {
   auto [table, only] = lock_to_reindex(change, statement);
+  if (table.is_partitioned()) {
+    throw unsupported("REINDEX CONCURRENTLY on a partitioned table")
+        .with_hint("Its index is valid once each partition has a valid one that is attached to it.");
+  }
   TableEditor editor(change, std::move(table), "REINDEX");
   const auto index = std::ranges::find(editor.table().indexes, only, &Index::oid);
   if (only == 0 || index->is_valid()) {
