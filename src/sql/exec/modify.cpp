@@ -67,6 +67,7 @@ class TargetOperator : public Operator {
   void act_again(ByteView key) {
     arena_.reset();
     decoder_.decode(read_row(key), values(), arena_);
+    if (writers_.is_partitioned()) slots()[target_.source.leaf_slot()] = Value::integer(table().oid);
     act_on_newest(row_);
   }
 
