@@ -17,6 +17,7 @@ class KeyWatcher final : public RowListener {
   [[nodiscard]] bool needs_updates() const override;
   [[nodiscard]] bool needs_erasures() const override { return !as_parent_.empty(); }
   void row_changed(const RowChange& change) override;
+  void row_arrived(const Value* before, const Value* stored) override;
 
  private:
   struct Watch {
@@ -33,7 +34,9 @@ class KeyWatcher final : public RowListener {
   };
 
   void updated(const RowChange& change);
-  const Value* if_still_parent(const Watch& watch, const Value* moved);
+  [[nodiscard]] const Table& parent_of(const Watch& watch) const {
+    return *execution_.catalog->tables.at(watch.key->parent);
+  }
   void pack(const Watch& watch, const Value* row);
   void add_for_child(const Watch& watch, const Value* row, ByteView row_key);
   void add_for_parent(const Watch& watch, const Value* before, const Value* after);
@@ -122,12 +125,20 @@ void KeyWatcher::add_for_parent(const Watch& watch, const Value* before, const V
 }
 
 // To a key on a partitioned table, a row that moves within it is only updated.
-const Value* KeyWatcher::if_still_parent(const Watch& watch, const Value* moved) {
-  if (moved == nullptr) return nullptr;
+void KeyWatcher::row_arrived(const Value* before, const Value* stored) {
   Arena arena;
-  EvalContext context{&execution_.runtime(), &arena, moved};
-  const Catalog& catalog = *execution_.catalog;
-  return is_within_bounds(catalog, *catalog.tables.at(watch.key->parent), context, values_) ? moved : nullptr;
+  EvalContext context{&execution_.runtime(), &arena, stored};
+  for (const Watch& watch : as_parent_) {
+    const Table& parent = parent_of(watch);
+    if (!parent.is_partitioned()) continue;
+    if (stored != nullptr && !is_within_bounds(*execution_.catalog, parent, context, values_)) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     R"(cannot move a row out of "{}", to which foreign key "{}" refers)", parent.name,
+                     watch.key->name)
+          .with_hint("Let the key refer to the topmost partitioned table.");
+    }
+    add_for_parent(watch, before, stored);
+  }
 }
 
 void KeyWatcher::row_changed(const RowChange& change) {
@@ -141,8 +152,10 @@ void KeyWatcher::row_changed(const RowChange& change) {
     case RowChange::Kind::kUpdate:
       return updated(change);
     case RowChange::Kind::kErase:
-      for (const Watch& watch : as_parent_)
-        add_for_parent(watch, change.before, if_still_parent(watch, change.after));
+      for (const Watch& watch : as_parent_) {
+        if (change.after == nullptr || !parent_of(watch).is_partitioned())
+          add_for_parent(watch, change.before, nullptr);
+      }
   }
 }
 

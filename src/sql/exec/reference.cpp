@@ -310,10 +310,10 @@ bool Reference::change_children(const QueuedEvent& event, KeyAction action, Valu
   };
   const std::unique_ptr<Execution, decltype(let_go)> held(&execution_, let_go);
   execution_.snapshot = must(transaction_.latest_snapshot());
-  // In PostgreSQL an action is itself a trigger, which runs as the child's owner.
+  // In PostgreSQL an action is itself a trigger, which runs as the owner of the table that has the key.
   const Override deeper(runtime_.trigger_depth, runtime_.trigger_depth + 1);
-  const Override as_owner(runtime_.user_oid, child_.owner);
-  const ActingRole acting(runtime_, child_.owner);  // A default, a check or a WHEN may use a sequence.
+  const Override as_owner(runtime_.user_oid, declarer_.owner);
+  const ActingRole acting(runtime_, declarer_.owner);  // A default, a check or a WHEN may use a sequence.
   const Override<const txn::Snapshot*> seen(runtime_.frame().callers_snapshot,
                                             runtime_.mode.repeatable() ? &own : &execution_.snapshot);
   bool all_changed = true;
@@ -346,7 +346,7 @@ txn::Outcome Reference::update_child(txn::Row& row, TableWriter& writer, KeyActi
   for (std::size_t i = 0; i < columns.size(); ++i) {
     ExprPtr value;
     if (action == KeyAction::kCascade) value = to_child_[i];
-    if (action == KeyAction::kSetDefault) value = child_.columns[columns[i]].default_value.folded;
+    if (action == KeyAction::kSetDefault) value = declarer_.columns[columns[i]].default_value.folded;
     new_row_[columns[i]] = value ? value->evaluate(context) : Value();
   }
   return writer.update(row, row_.data(), new_row_.data());

@@ -36,6 +36,9 @@ class RowListener {
   // Once for each row, in the order of the writes. The statement may still fail, and a batch's rows are not
   // yet in their trees. So a listener only queues its work, for the end of the statement or the commit.
   virtual void row_changed(const RowChange& change) = 0;
+  // Follows the erasure of a row that moves, with what the other partition has stored. That is null if a
+  // trigger has left the row out.
+  virtual void row_arrived(const Value* /*before*/, const Value* /*stored*/) {}
 };
 
 // Gives null for a table that does not concern it. That may depend only on the execution's catalog.

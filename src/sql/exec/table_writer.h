@@ -53,8 +53,11 @@ class TableWriter {
   bool insert_unless_taken(const Value* row, Arbiters arbiters, txn::Row& existing);
   // Triggers may change `after`. If one cancels the change, these two give kGone.
   txn::Outcome update(txn::Row& stored, const Value* before, Value* after);
-  // `moved` is what the row is to become in another partition.
+  // `moved` is what the row is to become in another partition. report_arrival() must then follow.
   txn::Outcome erase(txn::Row& stored, const Value* before, const Value* moved = nullptr);
+  void report_arrival(const Value* before, const Value* stored) {
+    for (const auto& listener : listeners_) listener->row_arrived(before, stored);
+  }
 
   // The same, for a statement that writes many rows: they are only checked now, and written by flush().
   // That is not possible where a unique secondary index or a changed key decides the order of waits, nor

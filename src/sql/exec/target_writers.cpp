@@ -102,12 +102,14 @@ txn::Outcome TargetWriters::move_row(txn::Row& stored, const Value* before, Valu
   // What one trigger has put into it would not outlast the next.
   moved_row_.reset();
   for (Value& value : std::span(after, own_.table.columns.size())) value = value.copy_to(moved_row_);
-  const txn::Outcome outcome = current_->writer.erase(stored, before, after);
+  TableWriter& source = current_->writer;
+  const txn::Outcome outcome = source.erase(stored, before, after);
   if (outcome != txn::Outcome::kDone) return outcome;
   route(after);
-  if (!current_->writer.admit(after)) return txn::Outcome::kGone;
-  current_->writer.insert(after);
-  return outcome;
+  const bool admitted = current_->writer.admit(after);
+  if (admitted) current_->writer.insert(after);
+  source.report_arrival(before, admitted ? after : nullptr);
+  return admitted ? outcome : txn::Outcome::kGone;
 }
 
 void TargetWriters::release_buffers() noexcept {
