@@ -31,9 +31,17 @@ Trigger& require_trigger(Table& table, std::string_view name) {
   throw missing_trigger(table.name, name);
 }
 
-void save_in_order(SchemaChange& change, Table& table) {
+// The partitions' triggers keep their own states, except for the one that is `renewed`.
+void save_in_order(SchemaChange& change, Table& table, std::string_view renewed = {}) {
   std::ranges::sort(table.triggers, {}, &Trigger::name);
-  table.is_partitioned() ? TableEditor(change, table).save() : change.save(table);
+  if (!table.is_partitioned()) return change.save(table);
+  TableEditor editor(change, table);
+  editor.pass_down([renewed](TableEditor& partition) {
+    if (Trigger* trigger = find_trigger(partition.table(), renewed);
+        trigger != nullptr && trigger->inherited_from != 0)
+      trigger->state = Trigger::State::kEnabled;
+  });
+  editor.save();
 }
 
 Table lock_own_table(SchemaChange& change, const QualifiedName& name, txn::LockMode mode) {
@@ -115,7 +123,7 @@ void create(SchemaChange& change, const Node& node) {
   }
   limit_expressions(expressions_of(table), expressions_of(*change.catalog().find_table(table.oid)));
   require_upgraded_shard(change.runtime, "CREATE TRIGGER");
-  save_in_order(change, table);
+  save_in_order(change, table, statement.trigname);
 }
 
 // Of "name ON table": the table, and the name.
