@@ -38,6 +38,16 @@ std::string run(Runtime& runtime, std::string tag, void (*action)(SchemaChange&,
   return tag;
 }
 
+// Only under its own lock are a table's partitions known.
+void lock_partitions(SchemaChange& change, Oid table, int mode) {
+  const Catalog& catalog = change.catalog();
+  if (!catalog.partition_maps.contains(table)) return;
+  for (const PartitionMap::Member& member : partition_map(catalog, table).members) {
+    change.lock_in_mode(member.table->oid, mode);
+    lock_partitions(change, member.table->oid, mode);
+  }
+}
+
 void lock_named(SchemaChange& change, const PgQuery__RangeVar& name, int mode) {
   Runtime& runtime = change.runtime;
   for (Oid locked = 0;; change.lock_in_mode(locked, mode)) {
@@ -50,9 +60,7 @@ void lock_named(SchemaChange& change, const PgQuery__RangeVar& name, int mode) {
                         (mode == kAccessShare ? privilege::kSelect : 0) |
                         (mode <= kRowExclusive ? privilege::kInsert : 0));
     if (std::exchange(locked, table.oid) != table.oid) continue;
-    if (!table.is_partitioned() || name.inh == 0) return;
-    for (const Table* each : tree_of(change.catalog(), *change.catalog().tables.at(locked)))
-      change.lock_in_mode(each->oid, mode);
+    if (table.is_partitioned() && name.inh != 0) lock_partitions(change, locked, mode);
     return;
   }
 }

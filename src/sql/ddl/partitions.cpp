@@ -94,10 +94,10 @@ void require_room(const PartitionMap& map, const std::string& name, const Partit
   }
 }
 
-// It holds up nobody but other changes of the definition.
+// It holds up nobody but other changes of the definition. A SHARE lock keeps it out, since it may bring rows.
 Table lock_parent(SchemaChange& change, const PgQuery__RangeVar& name, SqlState if_plain) {
   change.lock_gently();
-  for (Oid locked = 0;; change.lock_alone(locked, kRead)) {
+  for (Oid locked = 0;; change.lock_for_long(locked), change.lock_alone(locked, kRead)) {
     const Table& parent = find_table(change.runtime, change.catalog(), name);
     change.require_owner(parent, "table");
     if (!parent.is_partitioned()) throw SqlError(if_plain, "table \"{}\" is not partitioned", parent.name);

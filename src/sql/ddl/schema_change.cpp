@@ -341,13 +341,22 @@ void SchemaChange::lock_in_mode(Oid table, int mode) {
   if (locks.long_work) acquire(kLongWorkLock | table, *locks.long_work);
   acquire_above(table, locks.table);
   acquire(table, locks.table);
+  acquire_above(table, locks.table);  // It may have been attached meanwhile.
 }
 
 void SchemaChange::acquire_above(Oid table, txn::LockMode mode) {
-  const Table* found = txn::is_strong(mode) ? catalog().find_table(table) : nullptr;
-  if (found == nullptr || found->partition_of == 0) return;
-  acquire_above(found->partition_of, mode);
-  acquire(found->partition_of, mode);
+  if (!txn::is_strong(mode)) return;
+  // While it waits, the topmost may be attached to another.
+  for (std::vector<Oid> locked;;) {
+    const Catalog& now = catalog();
+    std::vector<Oid> above;
+    for (const Table* each = now.find_table(table); each != nullptr && each->partition_of != 0;
+         each = now.find_table(each->partition_of))
+      above.push_back(each->partition_of);
+    if (above == locked) return;
+    locked = std::move(above);
+    for (const Oid parent : std::views::reverse(locked)) acquire(parent, mode);
+  }
 }
 
 void SchemaChange::acquire_in_tree(Oid table, txn::LockMode mode) {
