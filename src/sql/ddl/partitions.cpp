@@ -133,7 +133,7 @@ void stop_writers_of(SchemaChange& change, Oid default_partition) {
   Runtime& runtime = change.runtime;
   for (const Table* table : tree_of(catalog, *catalog.tables.at(default_partition))) {
     // Pending events alone do no harm.
-    if ((runtime.has_cursor_on && runtime.has_cursor_on(table->oid)) ||
+    if (runtime.events.is_acting_on(*table) || (runtime.has_cursor_on && runtime.has_cursor_on(table->oid)) ||
         (runtime.runner != nullptr && runtime.runner->is_using(table->oid)))
       runtime.require_unused(*table, "narrow the default partition");
   }

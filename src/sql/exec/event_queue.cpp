@@ -115,9 +115,17 @@ void EventQueue::set_deferred(Sources sources, bool deferred) {
   if (!deferred) run_deferred(false);
 }
 
+bool EventQueue::is_acting_on(const Table& table) const {
+  for (const Action* action = action_; action != nullptr; action = action->around) {
+    if (is_at_or_under(*runtime_.latest_catalog(), table, action->target)) return true;
+  }
+  return false;
+}
+
 void EventQueue::require_none_pending(const Table& table, std::string_view action) const {
-  if (std::ranges::count(backlogs_, table.oid, &Backlog::written) + std::ranges::count(in_use_, table.oid) ==
-      0)
+  if (!is_acting_on(table) &&
+      std::ranges::count(backlogs_, table.oid, &Backlog::written) + std::ranges::count(in_use_, table.oid) ==
+          0)
     return;
   throw SqlError(kObjectInUse, "cannot {} \"{}\" because it has pending trigger events", action, table.name)
       .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first.");
@@ -178,8 +186,10 @@ void EventQueue::run_for_key(const QueuedEvent& event) {
     if (catalog_ != runtime_.shared_catalog()) continue;
     if (reference == nullptr) return;
     if (!changes_children(action)) return reference->handle(event, action, snapshot);
-    // The children's triggers may cause this key's action again, which then needs buffers of its own.
     if (std::ranges::count(in_use_, event.head.table) == 0) in_use_.push_back(event.head.table);
+    const Action running{reference->declarer().oid, action_};  // A child may move to any of its partitions.
+    const Override innermost(action_, &running);
+    // The children's triggers may cause this key's action again, which then needs buffers of its own.
     const Catalog* const bound_to = catalog_.get();
     auto busy = references_.extract(event.head.source);
     reference->handle(event, action, snapshot);

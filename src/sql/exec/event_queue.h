@@ -22,6 +22,12 @@ class EventQueue {
     std::uint64_t first;
   };
 
+  // One that is running.
+  struct Action {
+    Oid target;
+    const Action* around;
+  };
+
   // As SET CONSTRAINTS has made them.
   struct Choices {
     [[nodiscard]] bool defer(const QueuedEvent::Head& head) const;
@@ -79,6 +85,8 @@ class EventQueue {
   void set_deferred(Sources sources, bool deferred);
   // Throws 55006 while the table's writes have events, which its present definition shaped.
   void require_none_pending(const Table& table, std::string_view action) const;
+  // Whether a key's action is just writing the table, or one above it.
+  [[nodiscard]] bool is_acting_on(const Table& table) const;
 
   // Begins a savepoint's level, which lasts until it is released.
   [[nodiscard]] Mark mark() { return {deferred_.size(), ++level_, backlogs_}; }
@@ -104,7 +112,8 @@ class EventQueue {
   std::map<std::uint64_t, Choices> earlier_choices_;  // By level: those before its first SET CONSTRAINTS.
   std::vector<Backlog> backlogs_;
   std::vector<Oid> in_use_;
-  CatalogPtr catalog_;  // That of references_.
+  const Action* action_ = nullptr;  // The innermost.
+  CatalogPtr catalog_;              // That of references_.
   std::map<Oid, std::unique_ptr<Reference>> references_;
 };
 

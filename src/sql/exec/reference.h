@@ -24,6 +24,7 @@ class Reference {
   Reference(Runtime& runtime, CatalogPtr catalog, const Table& child, const ForeignKey& key);
 
   [[nodiscard]] const ForeignKey& key() const { return key_; }
+  [[nodiscard]] const Table& declarer() const { return declarer_; }
   void lock_other_table(QueuedEvent::Kind kind, KeyAction action);
   // `snapshot` was taken after that lock, and sees this catalog.
   void handle(const QueuedEvent& event, KeyAction action, const txn::Snapshot& snapshot);
