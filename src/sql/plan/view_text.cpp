@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/catalog/routine.h"
+#include "sql/plan/exact_arguments.h"
 #include "sql/system/objects.h"
 #include "sql/types/text.h"
 
@@ -22,6 +23,7 @@ std::string fill_gaps(const View& view, Runtime& runtime,
                       std::map<int, const Mention*>& relations) {
   std::string text;
   std::size_t copied = 0;
+  const Override exact_floats(runtime.extra_float_digits, 1);
   for (const Mention& mention : view.mentions) {
     runtime.check_interrupts();
     text.append(view.text, copied, mention.at - copied);
@@ -41,16 +43,6 @@ std::string fill_gaps(const View& view, Runtime& runtime,
     }
   }
   return text.append(view.text, copied);
-}
-
-std::shared_ptr<const BoundView> parse_view(const View& view, Runtime& runtime, MemoryAccount* account) {
-  const auto bare_name = [&](const Mention& mention) {
-    const ListedRelation& relation = mentioned_relation(view, mention, runtime.catalog());
-    return qualified_name(runtime.catalog(), relation.schema, relation.name);
-  };
-  auto bound = std::make_shared<BoundView>();
-  bound->script.emplace(fill_gaps(view, runtime, bare_name, bound->relations), account);
-  return bound;
 }
 
 // Tells whether a new column of some name could change what the query means.
@@ -89,6 +81,16 @@ std::vector<Oid> find_domains(Runtime& runtime, const View& view) {
 }
 
 }  // namespace
+
+std::shared_ptr<const BoundView> parse_view(const View& view, Runtime& runtime, MemoryAccount* account) {
+  const auto bare_name = [&](const Mention& mention) {
+    const ListedRelation& relation = mentioned_relation(view, mention, runtime.catalog());
+    return qualified_name(runtime.catalog(), relation.schema, relation.name);
+  };
+  auto bound = std::make_shared<BoundView>();
+  bound->script = std::make_shared<Script>(fill_gaps(view, runtime, bare_name, bound->relations), account);
+  return bound;
+}
 
 int append_apart(std::string& text, std::string_view words, std::string_view following) {
   if (!text.empty() && !is_space(text.back()) && !words.starts_with(' ') &&
@@ -140,7 +142,9 @@ void name_as_mentioned(Relation& relation, const Mention& mention, const Catalog
   }
 }
 
-std::string view_query(const View& view, Runtime& runtime) {
+namespace {
+
+std::string query_text(const View& view, Runtime& runtime, std::map<int, const Mention*>& mentions) {
   const Catalog& catalog = runtime.catalog();
   const auto is_taken = names_in(*parse_view(view, runtime, runtime.memory)->script);
   const auto with_aliases = [&](const Mention& mention) {
@@ -159,21 +163,29 @@ std::string view_query(const View& view, Runtime& runtime) {
     if (aliased > 0) text += fmt::format("({})", fmt::join(std::span(names).first(aliased), ", "));
     return text;
   };
-  std::map<int, const Mention*> relations;
-  return fill_gaps(view, runtime, with_aliases, relations);
+  return fill_gaps(view, runtime, with_aliases, mentions);
+}
+
+}  // namespace
+
+std::string view_query(const View& view, Runtime& runtime) {
+  std::map<int, const Mention*> mentions;
+  return query_text(view, runtime, mentions);
 }
 
 std::string view_definition(const View& view, Runtime& runtime) {
+  std::map<int, const Mention*> mentions;
+  std::string query = query_text(view, runtime, mentions);
+  query = with_exact_arguments(query, mentions, runtime);
   // Those of a materialized view are renamed in its table.
   const std::vector<MentionedColumn> columns = columns_of(runtime.catalog(), view.oid);
   if (!view.names_columns &&
       std::ranges::equal(columns, view.columns, {}, &MentionedColumn::name, &ViewColumn::name))
-    return view_query(view, runtime);
+    return query;
   std::vector<std::string> names;
   names.reserve(columns.size());
   for (const MentionedColumn& column : columns) names.push_back(quote_identifier(column.name));
-  return fmt::format("SELECT {0} FROM ({1}) AS query ({0})", fmt::join(names, ", "),
-                     view_query(view, runtime));
+  return fmt::format("SELECT {0} FROM ({1}) AS query ({0})", fmt::join(names, ", "), query);
 }
 
 Relation& add_view(QueryScope& scope, const View& view) {

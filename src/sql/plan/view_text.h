@@ -10,8 +10,11 @@ namespace tideline::sql {
 // A view's query, in which names mean what they did when it was made.
 struct BoundView {
   std::map<int, const Mention*> relations;  // By location. Routines too.
-  std::optional<Script> script;
+  std::shared_ptr<const Script> script;
 };
+
+[[nodiscard]] std::shared_ptr<const BoundView> parse_view(const View& view, Runtime& runtime,
+                                                          MemoryAccount* account);
 
 // Gives a relation the name and the columns that the view knows it by, and hides any others.
 void name_as_mentioned(Relation& relation, const Mention& mention, const Catalog& catalog);
@@ -23,7 +26,7 @@ void name_as_mentioned(Relation& relation, const Mention& mention, const Catalog
 
 // A query that gives the view's rows in this session, though perhaps under other names.
 [[nodiscard]] std::string view_query(const View& view, Runtime& runtime);
-// One that gives them under their own names.
+// One that gives them under their own names, and picks the same functions among later overloads.
 [[nodiscard]] std::string view_definition(const View& view, Runtime& runtime);
 
 // Whether an item of a select list or of FROM has no alias, and so takes the name of a type in a cast, which

@@ -28,9 +28,10 @@ std::uint64_t fill_from_query(Runtime& runtime, Oid oid, bool replaces) try {
   const std::size_t settings = runtime.settings.mark();
   runtime.settings.set("search_path", "pg_catalog, pg_temp", true);
 
-  const auto script = std::make_shared<Script>(view_query(view, runtime), runtime.memory);
+  const std::shared_ptr<const BoundView> bound = parse_view(view, runtime, runtime.memory);
   Portal rows(runtime);
-  rows.prepared = std::make_shared<Prepared>(script, script->statements()[0]);
+  rows.prepared = std::make_shared<Prepared>(bound->script, bound->script->statements()[0]);
+  rows.prepared->view = bound.get();
   rows.start();
   const auto fits = [](const OutputColumn& given, const Column& column) {
     return given.type.id == column.type.id;

@@ -103,8 +103,10 @@ std::unique_ptr<Plan> Prepared::plan(Runtime& runtime, const Value* values) {
   made->execution.is_cursor = is_cursor;
   // Binding writes to them.
   std::optional<ParameterTypes> copy;
-  made->statement =
-      plan_statement({made->execution, shared_ != nullptr ? copy.emplace(parameters) : parameters}, *node);
+  made->statement = plan_statement({.execution = made->execution,
+                                    .parameters = shared_ != nullptr ? copy.emplace(parameters) : parameters,
+                                    .view = view},
+                                   *node);
   made->execution.keep_plan(runtime.take_plan_memory());
   require_same_result(*made);
   for (const auto& [relation, mode] : made->execution.tables) {

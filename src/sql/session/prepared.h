@@ -123,7 +123,8 @@ class Prepared {
   bool plannable;
   std::string_view text = script->text_of(0);  // Without the other statements of its script.
   bool described = false;                      // The client knows `columns`, so they must not change.
-  bool stands_for_others = false;  // It is a Shape's, and plan() throws Outdated under any other catalog.
+  bool stands_for_others = false;   // It is a Shape's, and plan() throws Outdated under any other catalog.
+  const BoundView* view = nullptr;  // If it is the query of one. Then it is never shared.
   bool is_cursor = false;
   const void* shelf = nullptr;  // Where it is shared.
   ParameterTypes parameters;
