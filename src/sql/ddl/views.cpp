@@ -34,6 +34,11 @@ void release_views_if(SchemaChange& change, const std::function<bool(const View&
   }
 }
 
+void require_known_to_all_nodes(Runtime& runtime, Type type) {
+  if (!is_known_to_last_release(type.id))
+    require_upgraded_shard(runtime, "a view with type " + type_name(type, &runtime));
+}
+
 void name_columns(Runtime& runtime, View& view, const std::vector<OutputColumn>& given,
                   const std::vector<std::string>& names) {
   if (names.size() > given.size())
@@ -51,8 +56,7 @@ void name_columns(Runtime& runtime, View& view, const std::vector<OutputColumn>&
           holds_composites(type) &&
           find_user_type(*runtime.latest_catalog(), definer_of_row(type)) == nullptr)
         throw unsupported("a row that is of no composite type as a column of a view");
-      if (!is_known_to_last_release(given[i].type.id))
-        require_upgraded_shard(runtime, "a view with type " + type_name(given[i].type, &runtime));
+      require_known_to_all_nodes(runtime, given[i].type);
       view.columns.push_back({name, given[i].type});
     } else if (view.columns[i].name != name ||
                !view.columns[i].takes(
@@ -143,6 +147,9 @@ View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStm
     name_columns(runtime, view, columns, strings_of(NODES(statement, aliases)));
     if (runtime.casing() != Casing::kAscii) collate_columns(view, before, columns);
     recorder.fill(view, *statement.query);
+    for (const Mention& mention : view.mentions) {
+      if (mention.kind == Mention::Kind::kLiteral) require_known_to_all_nodes(runtime, TypeId{mention.oid});
+    }
     if (lock_what_it_needs(change, view)) {
       require_same_meaning(runtime, view, recorder, columns);
       require_same_domains(change, before, columns);
