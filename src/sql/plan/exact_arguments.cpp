@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "sql/catalog/polymorphism.h"
 #include "sql/catalog/routine.h"
+#include "sql/expr/function.h"
 #include "sql/parser/nodes.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/tokens.h"
@@ -34,6 +34,20 @@ std::string_view take_argument(Tokens& tokens, bool is_named) {
   return {first.data(), last.data() + last.size()};
 }
 
+// The same for an item of an aggregate's ORDER BY.
+std::string_view take_sort_key(Tokens& tokens) {
+  const std::string_view item = take_argument(tokens, false);
+  Tokens words(item);
+  std::string_view last = words.next();
+  const char* end = last.data() + last.size();
+  for (std::string_view token = words.next(); !token.empty(); last = std::exchange(token, words.next())) {
+    const std::string word = lowercase(token);
+    if (last == "." || (word != "asc" && word != "desc" && word != "nulls" && lowercase(last) != "nulls"))
+      end = token.data() + token.size();
+  }
+  return {item.data(), end};
+}
+
 // Nothing for a parameter that takes values of many types.
 std::optional<std::string> type_wanted(const Routine& routine, const PgQuery__FuncCall& call,
                                        std::size_t place, Runtime& runtime) {
@@ -53,6 +67,35 @@ std::optional<std::string> type_wanted(const Routine& routine, const PgQuery__Fu
   return type_name(type, &runtime);
 }
 
+using Insertions = std::map<const char*, std::string>;
+
+void cast_arguments(const PgQuery__FuncCall& call, std::string_view from_call, const Routine& routine,
+                    Runtime& runtime, Insertions& insertions) {
+  const auto cast = [&](std::string_view text, const std::string& type) {
+    insertions[&text.front()] = "(";
+    insertions[&text.back() + 1] = ")::" + type;
+  };
+  Tokens tokens(from_call);
+  for (std::size_t i = 0; i < 2 * call.n_funcname; ++i) tokens.next();  // Up to its parenthesis.
+  std::map<std::string_view, std::string> types;
+  for (std::size_t i = 0; i < call.n_args; ++i) {
+    const bool is_named = NODE_IS(*call.args[i], NAMED_ARG_EXPR);
+    const Node& value = is_named ? *call.args[i]->named_arg_expr->arg : *call.args[i];
+    const std::string_view text = take_argument(tokens, is_named);
+    const std::optional<std::string> type = type_wanted(routine, call, i, runtime);
+    if (type && !(NODE_IS(value, TYPE_CAST) && text.ends_with("::" + *type))) cast(text, types[text] = *type);
+  }
+  if (call.agg_distinct == 0) return;
+
+  // Then each key must remain one of the arguments.
+  tokens.next();  // BY
+  for (std::size_t i = 0; i < call.n_agg_order; ++i) {
+    const std::string_view key = take_sort_key(tokens);
+    if (const auto found = call.n_args == 1 ? types.begin() : types.find(key); found != types.end())
+      cast(key, found->second);
+  }
+}
+
 }  // namespace
 
 std::string with_exact_arguments(std::string_view query, const std::map<int, const Mention*>& mentions,
@@ -62,23 +105,13 @@ std::string with_exact_arguments(std::string_view query, const std::map<int, con
   std::erase_if(calls, [&](const auto& entry) { return !is_overloaded(catalog, *entry.second); });
   if (calls.empty()) return std::string(query);
 
-  std::map<const char*, std::string> insertions;
+  Insertions insertions;
   const Script script(query, runtime.memory);
   for_each_node(script.statements()[0]->base, [&](const Node& node) {
     if (!NODE_IS(node, FUNC_CALL) || !calls.contains(node.func_call->location)) return;
     const PgQuery__FuncCall& call = *node.func_call;
     const Routine& routine = require_routine(catalog, calls.at(call.location)->oid);
-    Tokens tokens(query.substr(call.location));
-    for (std::size_t i = 0; i < 2 * call.n_funcname; ++i) tokens.next();  // Up to its parenthesis.
-    for (std::size_t i = 0; i < call.n_args; ++i) {
-      const bool is_named = NODE_IS(*call.args[i], NAMED_ARG_EXPR);
-      const Node& value = is_named ? *call.args[i]->named_arg_expr->arg : *call.args[i];
-      const std::string_view text = take_argument(tokens, is_named);
-      const std::optional<std::string> type = type_wanted(routine, call, i, runtime);
-      if (!type || (NODE_IS(value, TYPE_CAST) && text.ends_with("::" + *type))) continue;
-      insertions[text.data()] = "(";
-      insertions[text.data() + text.size()] = ")::" + *type;
-    }
+    cast_arguments(call, query.substr(call.location), routine, runtime, insertions);
   });
   std::string exact;
   const char* copied = query.data();
