@@ -241,6 +241,11 @@ std::string unquote_json(std::string_view quoted) { return JsonParser(quoted).lo
 
 void check_json(std::string_view text) { JsonParser(text).document(nullptr); }
 
+void check_json_depth(std::string_view built) {
+  if (std::ranges::count_if(built, [](char c) { return c == '[' || c == '{'; }) >= kMaxJsonDepth)
+    check_json(built);
+}
+
 std::string normalize_jsonb(std::string_view text) {
   std::string normal;
   JsonParser(text).document(&normal);

@@ -12,6 +12,8 @@ inline constexpr int kMaxJsonDepth = 1000;
 void check_json(std::string_view text);
 // Keys by length and then bytes, the last duplicate winning; numbers as numerics; uniform spacing.
 [[nodiscard]] std::string normalize_jsonb(std::string_view text);
+// For valid text that was put together from other values. Throws 54001 if it could not be read again.
+void check_json_depth(std::string_view built);
 
 // Between text and a JSON string.
 void append_quoted_json(std::string_view text, std::string& out);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "sql/error.h"
 #include "sql/types/json.h"
 #include "sql/types/key_codec.h"
 #include "sql/types/numeric.h"
@@ -33,7 +34,8 @@ std::string_view take_value(std::string_view& rest) {
 
 // Takes a value off `rest` in one pass, however deep it is. An object is ordered as the array of its
 // keys and values would be.
-void append_sort_key(std::string_view& rest, Bytes& out) {
+void append_sort_key(std::string_view& rest, Bytes& out, int depth = 0) {
+  check_json_walk(depth);
   const JsonKind kind = json_kind(rest);
   out += static_cast<char>(kind);
   if (kind == JsonKind::kNumber) {
@@ -47,13 +49,18 @@ void append_sort_key(std::string_view& rest, Bytes& out) {
     const std::size_t count_at = out.size();
     std::uint32_t count = 0;
     out += bytes_of(count);
-    for (rest.remove_prefix(1); reach_item(rest); ++count) append_sort_key(rest, out);
+    for (rest.remove_prefix(1); reach_item(rest); ++count) append_sort_key(rest, out, depth + 1);
     rest.remove_prefix(1);
     store(&out[count_at], std::byteswap(count));
   }
 }
 
 }  // namespace
+
+void check_json_walk(int depth) {
+  // Release 0.5.0 could store values past the limit, whose index entries must still be found.
+  if (depth > 2 * kMaxJsonDepth) throw SqlError(sqlstate::kStatementTooComplex, "JSON is nested too deeply");
+}
 
 JsonKind json_kind(std::string_view value) {
   switch (value[0]) {

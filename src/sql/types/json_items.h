@@ -17,6 +17,9 @@ enum class JsonKind : std::uint8_t { kNull, kString, kNumber, kBoolean, kArray, 
   return json_kind(value) < JsonKind::kArray;
 }
 
+// For a walk by recursion, at each level. Throws 54001.
+void check_json_walk(int depth);
+
 // Of the value that `text` starts with.
 [[nodiscard]] std::size_t json_value_length(std::string_view text);
 

@@ -65,14 +65,16 @@ Value has_keys(const Call& call) {
   return Value::boolean(!Any);
 }
 
-bool includes(Json outer, Json inner, Environment& environment) {
+bool includes(Json outer, Json inner, Environment& environment, int depth = 0) {
+  check_json_walk(depth);
   environment.check_interrupts();
   if (json_kind(outer) != json_kind(inner)) return false;
   if (is_json_scalar(inner)) return outer == inner || jsonb_sort_key(outer) == jsonb_sort_key(inner);
   for (JsonItems wanted(inner); wanted.next();) {
     bool found = false;
     for (JsonItems offered(outer); !found && offered.next();) {
-      found = offered.key() == wanted.key() && includes(offered.value(), wanted.value(), environment);
+      found =
+          offered.key() == wanted.key() && includes(offered.value(), wanted.value(), environment, depth + 1);
     }
     if (!found) return false;
   }

@@ -106,6 +106,7 @@ class Gathered final : public Placeable<Gathered<SkipsNulls>> {
     if (!has_rows_) return {};
     const std::string text = is_object_ ? "{ " + items_ + " }" : "[" + items_ + "]";
     check_value_size(text.size());
+    if (!is_jsonb_) check_json_depth(text);
     return Value::bytes(is_jsonb_ ? arena.copy(normalize_jsonb(text)) : arena.copy(text));
   }
   void reset() override {

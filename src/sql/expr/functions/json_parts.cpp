@@ -130,7 +130,9 @@ std::string& JsonBuilder::next(Json key) {
 Value JsonBuilder::to_value(const Call& call) { return json_result(call, close()); }
 
 Value json_result(const Call& call, Json text) {
-  return call.result_type() == kJson ? call.keep(text) : call.keep(normalize_jsonb(text));
+  if (call.result_type() != kJson) return call.keep(normalize_jsonb(text));
+  check_json_depth(text);
+  return call.keep(text);
 }
 
 }  // namespace tideline::sql

@@ -284,7 +284,7 @@ Value path_query_first(const Call& call, PathWalker& walker) {
 Value path_query_array(const Call& call, PathWalker& walker) {
   JsonBuilder array(JsonKind::kArray, JsonBuilder::kNormal);
   walker.run([&](Json item) { array.add(item); });
-  return call.keep(array.close());
+  return array.to_value(call);
 }
 
 std::unique_ptr<ValueSet> path_query(const Call& call, PathWalker& walker) {
