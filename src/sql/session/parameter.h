@@ -8,7 +8,9 @@ namespace tideline::sql {
 
 // Reading a parameter of such a type takes a snapshot.
 [[nodiscard]] inline bool is_read_by_catalog(TypeId type) {
-  return is_user_type(type) || (is_oid(type) && type != TypeId::kOid);
+  if (static_cast<Oid>(type) >= kFirstUserOid) return true;
+  const TypeId scalar = is_array(type) ? info_of(type).element : type;
+  return is_oid(scalar) && scalar != TypeId::kOid;
 }
 
 [[nodiscard]] inline Value read_parameter(Type type, const BoundParameter& parameter, Runtime& runtime,

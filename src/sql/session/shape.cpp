@@ -99,6 +99,13 @@ bool may_match_expressions(std::string_view text) {
          lower.contains("partition");
 }
 
+// Whether an expression is a key decides where it is NULL, and that depends on the values of its literals.
+bool has_grouping_sets(const Node& statement) {
+  bool found = false;
+  for_each_node(statement.base, [&](const Node& node) { found = found || NODE_IS(node, GROUPING_SET); });
+  return found;
+}
+
 bool uses_index_with_literal(const Execution& execution) {
   const auto has_literal = [](const Index& index) {
     return std::ranges::any_of(index.parts, [](const KeyPart& part) {
@@ -198,7 +205,7 @@ void Shape::prepare(std::shared_ptr<const Script> script, std::string_view text,
   if (script->statements().size() != 1 || script->text() != text) return;
   const Node* node = script->statements()[0];
   auto statement = std::make_shared<Prepared>(std::move(script), node);
-  if (!statement->plannable || !lift(*statement, text, literals)) return;
+  if (!statement->plannable || has_grouping_sets(*node) || !lift(*statement, text, literals)) return;
   std::vector<ExprPtr> folded;
   statement->parameters.folded = &folded;
   describe(*statement);
