@@ -186,6 +186,8 @@ void TableEditor::fill_existing_rows(Column& column) {
   }
   Arena arena;
   EvalContext context{&change_.runtime, &arena};
+  const txn::Snapshot snapshot = must(change_.runtime.transaction.snapshot());
+  const Override seen(change_.runtime.frame().callers_snapshot, &snapshot);
   column.missing.set(value->evaluate(context));
   value = make_constant(column.type, column.missing.get());
   if (!column.missing.get().is_null()) unverified_.not_null.erase(column.name);
@@ -353,7 +355,7 @@ ExprPtr TableEditor::bind_conversion(std::uint16_t column, const Column& retyped
   ParameterTypes no_parameters;
   ExprBinder binder(scope, no_parameters, change_.runtime);
   const ExprPtr value = using_clause != nullptr ? binder.bind(*using_clause) : sources_[column];
-  if (ExprPtr converted = binder.try_coerce(value, retyped.type, Coercion::kAssignment)) return converted;
+  if (const auto converted = binder.try_coerce(value, retyped.type, Coercion::kAssignment)) return *converted;
   throw SqlError(sqlstate::kDatatypeMismatch, "{}column \"{}\" cannot be cast automatically to type {}",
                  using_clause != nullptr ? "result of USING clause for " : "", retyped.name,
                  type_name(retyped.type.id, &change_.runtime))

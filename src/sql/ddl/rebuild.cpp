@@ -17,6 +17,8 @@ void for_each_row(Runtime& runtime, const txn::Snapshot& snapshot, const Table& 
   txn::Cursor cursor =
       runtime.transaction.scan(snapshot, table.tree, {}, Direction::kForward, decoder.fetch());
   cursor.expect_to_read_all();
+  // Stable functions see one moment for all rows. Under REPEATABLE READ that is the transaction's own.
+  const Override seen(runtime.frame().callers_snapshot, runtime.mode.repeatable() ? nullptr : &snapshot);
   std::vector<Value> row(table.columns.size());
   Arena arena(runtime.memory);
   EvalContext context{&runtime, &arena, row.data()};

@@ -21,7 +21,7 @@ ExprPtr conversion(Runtime& runtime, std::size_t position, Type from, Type to, C
   Scope no_names;
   ParameterTypes no_parameters;
   return ExprBinder(no_names, no_parameters, runtime)
-      .try_coerce(make_column(from, static_cast<std::uint32_t>(position)), to, coercion);
+      .coerce(make_column(from, static_cast<std::uint32_t>(position)), to, coercion);
 }
 
 bool breaks_match_full(const ForeignKey& key, std::span<const Value> values) {

@@ -127,8 +127,9 @@ ExprPtr NodeBinder::built_in_call(const PgQuery__FuncCall& node, std::span<const
   const bool may_be_cast = args.size() == 1 && FunctionTable::built_in().overloads(name).empty();
   if (const auto named = may_be_cast ? binder_.environment_.find_user_type(schema, name) : std::nullopt) {
     const bool is_plain = is_enum(named->type.id) && named->domain == 0;
-    if (ExprPtr cast = is_plain ? binder_.try_coerce(args[0], named->type, Coercion::kExplicit) : nullptr)
-      return cast;
+    if (const auto cast =
+            is_plain ? binder_.try_coerce(args[0], named->type, Coercion::kExplicit) : std::nullopt)
+      return *cast;
     throw unsupported("this use of a type's name as a function", node.location);
   }
   // Dumps put an extension's functions in a schema, and pgcrypto has a gen_random_uuid too.
@@ -144,7 +145,8 @@ ExprPtr NodeBinder::built_in_call(const PgQuery__FuncCall& node, std::span<const
     if (type && args[0]->kind == ExprKind::kParameter && args[0]->type.id == kUnknown) {
       throw unsupported(fmt::format("{}() of a parameter without a type", name), node.location);
     }
-    if (ExprPtr cast = type ? binder_.try_coerce(args[0], *type, Coercion::kExplicit) : nullptr) return cast;
+    if (const auto cast = type ? binder_.try_coerce(args[0], *type, Coercion::kExplicit) : std::nullopt)
+      return *cast;
   }
   ExprPtr result = binder_.bind_function(name, std::move(args), node.location);
   if (result->kind == ExprKind::kAggregate && result->function->window != WindowFunction::kNone)

@@ -239,7 +239,7 @@ ExprPtr NodeBinder::parameter(const PgQuery__ParamRef& node) {
 }
 
 ExprPtr NodeBinder::explicit_cast(const ExprPtr& expr, Type type, int location) {
-  if (ExprPtr coerced = binder_.try_coerce(expr, type, Coercion::kExplicit)) return coerced;
+  if (const auto coerced = binder_.try_coerce(expr, type, Coercion::kExplicit)) return *coerced;
   throw SqlError(sqlstate::kCannotCoerce, "cannot cast type {} to {}", binder_.name_of(expr->type.id),
                  binder_.name_of(type.id))
       .at(location);

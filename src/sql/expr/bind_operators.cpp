@@ -141,7 +141,7 @@ ExprPtr NodeBinder::null_if(const PgQuery__AExpr& node) {
   TypeId taken =
       resolve_function("=", std::array{left->type.id, right->type.id}, node.location).parameters[0];
   if (is_polymorphic(taken)) taken = (left->type.id != kUnknown ? left : right)->type.id;
-  const ExprPtr value = binder_.try_coerce(left, taken, Coercion::kImplicit);
+  const ExprPtr value = binder_.coerce(left, taken);
   const ExprPtr operand = finish({.kind = ExprKind::kOperand, .type = value->type});
   return finish({.kind = ExprKind::kNullIf,
                  .type = value->type,
@@ -166,11 +166,12 @@ ExprPtr NodeBinder::in_list(std::string_view name, const PgQuery__AExpr& node) {
   std::ranges::remove_copy_if(items, std::back_inserter(fixed), reads_own_row);
   const TypeId common = fixed.size() > 2 ? common_type(fixed).value_or(kUnknown) : kUnknown;
   const auto converts = [common](const ExprPtr& expr) {
+    if (expr->type.id == kRecord || expr->type.id == kRecordArray) return false;  // A cast would round it.
     return expr->type.id == kUnknown || can_cast(expr->type.id, common, Coercion::kImplicit);
   };
   if (info_of(common).array != kUnknown && std::ranges::all_of(fixed, converts)) {
     fixed.erase(fixed.begin());
-    for (ExprPtr& item : fixed) item = binder_.try_coerce(item, common, Coercion::kImplicit);
+    for (ExprPtr& item : fixed) item = binder_.coerce(item, common);
     const ExprPtr array =
         finish({.kind = ExprKind::kArray, .type = array_of(common), .args = std::move(fixed)});
     terms.push_back(

@@ -130,9 +130,9 @@ std::vector<ExprPtr> place_arguments(ExprBinder& binder, const Candidate& chosen
     const std::size_t place = chosen.places[i];
     const Type type = parameters[place]->type.type;
     if (chosen.spreads && place + 1 == args.size()) {
-      elements.push_back(binder.try_coerce(given[i], info_of(type.id).element, Coercion::kImplicit));
+      elements.push_back(binder.coerce(given[i], info_of(type.id).element));
     } else {
-      args[place] = binder.try_coerce(given[i], type, Coercion::kImplicit);
+      args[place] = binder.coerce(given[i], type);
     }
   }
   if (chosen.spreads)

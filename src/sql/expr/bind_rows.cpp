@@ -8,6 +8,16 @@
 #include "sql/types/json.h"
 
 namespace tideline::sql {
+namespace {
+
+std::vector<CompositeField> fields_for(const Expr& row, TypeId type, const Environment& environment) {
+  std::vector<CompositeField> fields = environment.fields_of_type(type);
+  if (2 * fields.size() == row.args.size()) return fields;
+  throw SqlError(sqlstate::kCannotCoerce, "cannot cast type record to {}", type_name(type, &environment))
+      .at(row.location);
+}
+
+}  // namespace
 
 std::optional<RowFields> NodeBinder::row_fields(const Node& node) {
   if (NODE_IS(node, COLUMN_REF) && !binder_.bind_variable(*node.column_ref))
@@ -58,21 +68,29 @@ ExprPtr NodeBinder::row_value(const PgQuery__RowExpr& node) {
 }
 
 ExprPtr ExprBinder::coerce_fields(const Expr& row, TypeId type, Coercion coercion) {
-  const std::vector<CompositeField> fields = environment_.fields_of_type(type);
+  const std::vector<CompositeField> fields = fields_for(row, type, environment_);
   RowFields coerced;
-  for (std::size_t i = 0; i < std::max(fields.size(), row.args.size() / 2); ++i) {
-    ExprPtr value = 2 * fields.size() == row.args.size()
-                        ? try_coerce(row.args[2 * i + 1], fields[i].type, coercion)
-                        : nullptr;
-    if (!value)
-      throw SqlError(sqlstate::kCannotCoerce, "cannot cast type record to {}", name_of(type))
-          .at(row.location);
+  for (std::size_t i = 0; i < fields.size(); ++i) {
+    ExprPtr value = coerce(row.args[2 * i + 1], fields[i].type, coercion);
     if (fields[i].domain != 0)
       value =
           bind_function(kDomainCheck, {value, make_constant(TypeId::kOid, Value::integer(fields[i].domain))});
     coerced.fields.emplace_back(fields[i].name, std::move(value));
   }
   return make_row(type, coerced, row.location);
+}
+
+ExprPtr ExprBinder::row_to_compare(const Expr& row, TypeId type) {
+  RowFields typed;
+  for (const CompositeField& field : fields_for(row, type, environment_)) {
+    const ExprPtr& value = row.args[2 * typed.fields.size() + 1];
+    const bool nests = is_untyped_row(*value) && is_composite(field.type.id);
+    typed.fields.emplace_back(field.name,
+                              nests ? row_to_compare(*value, field.type.id) : coerce(value, field.type.id));
+  }
+  Expr made = *make_row(type, typed, row.location);
+  made.as_written = true;
+  return finish(std::move(made));
 }
 
 ExprPtr NodeBinder::row_as_json(const Node& node) {

@@ -121,8 +121,9 @@ class ExprBinder {
   // A parameter without a type takes the domain that it is cast or assigned to, so that its argument is read
   // and checked as one. Coerce the result, which for any other expression is `expr`.
   ExprPtr infer_domain(const ExprPtr& expr, NamedType target);
-  // Null if there is no such cast.
-  ExprPtr try_coerce(const ExprPtr& expr, Type type, Coercion coercion);
+  // Throws 42846 if there is no such cast.
+  ExprPtr coerce(const ExprPtr& expr, Type type, Coercion coercion = Coercion::kImplicit);
+  [[nodiscard]] std::optional<ExprPtr> try_coerce(const ExprPtr& expr, Type type, Coercion coercion);
   // Coerces all to their common type, as for VALUES, UNION or CASE, which `construct` names.
   Type unify(std::span<ExprPtr> exprs, std::string_view construct);
   // `left` is null for a prefix operator.
@@ -136,6 +137,8 @@ class ExprBinder {
   ExprPtr infer_parameter(const Expr& expr, NamedType target);
   ExprPtr coerce_unknown(const Expr& expr, Type type);
   ExprPtr coerce_fields(const Expr& row, TypeId type, Coercion coercion);
+  // Gives a ROW(...) the types of the row that it is compared with, but not that one's limits.
+  ExprPtr row_to_compare(const Expr& row, TypeId type);
   // Coerces the arguments to the function's parameters, and builds its node.
   ExprPtr apply(const Function& function, std::vector<ExprPtr> args, int location);
   ExprPtr comparison_operand(const ExprPtr& expr, TypeId type);

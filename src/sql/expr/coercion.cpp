@@ -162,15 +162,22 @@ ExprPtr ExprBinder::infer_domain(const ExprPtr& expr, NamedType target) {
   return expr->type.id == kUnknown ? infer_parameter(*expr, target) : expr;
 }
 
-ExprPtr ExprBinder::try_coerce(const ExprPtr& expr, Type type, Coercion coercion) {
-  if (type.id == kUnknown) return expr->type.id == kUnknown ? expr : nullptr;
+ExprPtr ExprBinder::coerce(const ExprPtr& expr, Type type, Coercion coercion) {
+  if (const auto coerced = try_coerce(expr, type, coercion)) return *coerced;
+  throw SqlError(sqlstate::kCannotCoerce, "cannot cast type {} to {}", name_of(expr->type.id),
+                 name_of(type.id))
+      .at(expr->location);
+}
+
+std::optional<ExprPtr> ExprBinder::try_coerce(const ExprPtr& expr, Type type, Coercion coercion) {
+  if (type.id == kUnknown) return expr->type.id == kUnknown ? std::optional(expr) : std::nullopt;
   ExprPtr source = expr->type.id == kUnknown ? coerce_unknown(*expr, type) : expr;
   const bool is_explicit = coercion == Coercion::kExplicit;
   if (source->type == type || (source->type.id == type.id && type.modifier < 0 && !is_explicit))
     return source;
   if (is_explicit && type.id == kBit && (source->type.id == kInt4 || source->type.id == kInt8))
     source = bind_function("bit", {source, make_constant(kInt4, Value::integer(type.modifier))});
-  if (!can_cast(source->type.id, type.id, coercion)) return nullptr;
+  if (!can_cast(source->type.id, type.id, coercion)) return std::nullopt;
   if (function_name(*source) == kMakeRow && is_composite(type.id) && type.id != kRecord)
     return coerce_fields(*source, type.id, coercion);
   return finish({.kind = ExprKind::kCast,
@@ -185,14 +192,14 @@ ExprPtr ExprBinder::resolve_unknown(ExprPtr expr) {
 }
 
 ExprPtr ExprBinder::require_type(const ExprPtr& expr, TypeId type, std::string_view construct) {
-  if (ExprPtr coerced = try_coerce(expr, type, Coercion::kAssignment)) return coerced;
+  if (const auto coerced = try_coerce(expr, type, Coercion::kAssignment)) return *coerced;
   throw SqlError(sqlstate::kDatatypeMismatch, "argument of {} must be type {}, not type {}", construct,
                  name_of(type), name_of(expr->type.id))
       .at(expr->location);
 }
 
 ExprPtr ExprBinder::assign(const ExprPtr& expr, Type type, std::string_view column) {
-  if (ExprPtr coerced = try_coerce(expr, type, Coercion::kAssignment)) return coerced;
+  if (const auto coerced = try_coerce(expr, type, Coercion::kAssignment)) return *coerced;
   throw SqlError(sqlstate::kDatatypeMismatch, "column \"{}\" is of type {} but expression is of type {}",
                  column, name_of(type.id), name_of(expr->type.id))
       .with_hint("You will need to rewrite or cast the expression.")
@@ -202,13 +209,13 @@ ExprPtr ExprBinder::assign(const ExprPtr& expr, Type type, std::string_view colu
 Type ExprBinder::unify(std::span<ExprPtr> exprs, std::string_view construct) {
   const TypeId common = common_type(exprs, construct, &environment_).value_or(kText);
   for (ExprPtr& expr : exprs) {
-    ExprPtr coerced = try_coerce(expr, common, Coercion::kImplicit);
+    const auto coerced = try_coerce(expr, common, Coercion::kImplicit);
     if (!coerced) {
       throw SqlError(sqlstate::kCannotCoerce, "{} could not convert type {} to {}", construct,
                      name_of(expr->type.id), name_of(common))
           .at(expr->location);
     }
-    expr = std::move(coerced);
+    expr = *coerced;
   }
   const bool one_modifier =
       std::ranges::all_of(exprs, [&](const ExprPtr& expr) { return expr->type == exprs[0]->type; });
@@ -220,7 +227,7 @@ Type ExprBinder::unify(std::span<ExprPtr> exprs, std::string_view construct) {
 
 // Leaves out a cast that changes nothing, so that the planner sees the column beneath.
 ExprPtr ExprBinder::comparison_operand(const ExprPtr& expr, TypeId type) {
-  ExprPtr coerced = try_coerce(expr, type, Coercion::kImplicit);
+  ExprPtr coerced = coerce(expr, type);
   if (coerced->kind != ExprKind::kCast || coerced->converter != nullptr) return coerced;
   // Dumps spell out this one, and a partial index must still match the queries that do not.
   if (coerced->type == kText && coerced->args[0]->type.id == kVarchar) return coerced->args[0];
@@ -236,12 +243,13 @@ ExprPtr ExprBinder::apply(const Function& function, std::vector<ExprPtr> args, i
       require_comparable(wanted, "equality", location);
       args[i] = comparison_operand(args[i], wanted);
     } else if (wanted == kAnyAsText) {
-      args[i] = try_coerce(args[i], kText, Coercion::kAssignment);
+      args[i] = coerce(args[i], kText, Coercion::kAssignment);
     } else if (wanted != kAnyType) {
-      args[i] = try_coerce(args[i], wanted, Coercion::kImplicit);
+      const auto coerced = try_coerce(args[i], wanted, Coercion::kImplicit);
       // An element that is wider than its array's.
-      if (!args[i])
+      if (!coerced)
         throw unsupported(fmt::format("{}() with arguments of these types", function.name), location);
+      args[i] = *coerced;
     } else if (args[i]->kind == ExprKind::kParameter && given[i] == kUnknown && function.name != "count") {
       parameters_.passed_untyped.insert(args[i]->index);
       check_untyped_use(parameters_, *args[i]);
@@ -283,9 +291,11 @@ ExprPtr ExprBinder::bind_function(std::string_view name, std::vector<ExprPtr> ar
     // Literals take their types from the other side.
     for (const std::size_t i : {0U, 1U}) {
       const TypeId other = args[1 - i]->type.id;
-      if (args[i]->type.id == kUnknown ||
-          (args[i]->type.id == kRecord && function_name(*args[i]) == kMakeRow))
-        args[i] = try_coerce(args[i], other, Coercion::kImplicit);
+      if (args[i]->type.id == kUnknown) {
+        args[i] = coerce(args[i], other);
+      } else if (is_untyped_row(*args[i]) && static_cast<Oid>(other) >= kFirstRowType) {
+        args[i] = row_to_compare(*args[i], other);
+      }
     }
     const TypeId type = args[0]->type.id;
     // Only their values tell whether two records can be compared.
@@ -316,8 +326,8 @@ ExprPtr ExprBinder::bind_any(ExprKind kind, std::string_view name, const ExprPtr
         .at(location);
   }
   if (function.body != nullptr && std::ranges::none_of(function.parameters, is_polymorphic)) {
-    const ExprPtr value = try_coerce(left, function.parameters[0], Coercion::kImplicit);
-    const ExprPtr list = try_coerce(array, array_of(function.parameters[1]), Coercion::kImplicit);
+    const ExprPtr value = coerce(left, function.parameters[0]);
+    const ExprPtr list = coerce(array, array_of(function.parameters[1]));
     Type element = function.parameters[1];
     element.collation = list->type.collation;
     const auto operand = [](Type type) { return finish({.kind = ExprKind::kOperand, .type = type}); };

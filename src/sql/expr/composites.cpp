@@ -14,7 +14,10 @@ Value build_row(const Expr& node, EvalContext& context) {
   CompositeBuilder row;
   for (std::size_t i = 0; i < node.args.size(); i += 2) {
     const Expr& value = *node.args[i + 1];
-    row.add({node.args[i]->constant.get().as_bytes(), value.type.id, value.evaluate(context)});
+    const std::string_view name = node.args[i]->constant.get().as_bytes();
+    const Value given = value.evaluate(context);
+    row.add(node.type.id == kRecord ? record_field(name, value, given)
+                                    : FieldValue{name, value.type.id, given});
   }
   return row.finish(*context.arena);
 }
@@ -62,6 +65,12 @@ std::vector<CompositeField> require_fields(const Expr& row, Environment& environ
 }
 
 }  // namespace
+
+FieldValue record_field(std::string_view name, const Expr& expr, Value value) {
+  const bool has_domain = function_name(expr) == kDomainCheck;
+  return {name, expr.type.id, value, expr.type.modifier,
+          has_domain ? static_cast<Oid>(expr.args[1]->constant.get().as_integer()) : 0};
+}
 
 ExprPtr make_row(TypeId type, const RowFields& row, int location) {
   static const Function function{

@@ -15,6 +15,11 @@ inline constexpr std::string_view kAllFields = "ALL FIELDS";
 inline constexpr std::string_view kExpandArray = "_pg_expandarray";
 
 [[nodiscard]] ExprPtr make_row(TypeId type, const RowFields& row, int location = -1);
+[[nodiscard]] inline bool is_untyped_row(const Expr& expr) {
+  return expr.type.id == TypeId::kRecord && function_name(expr) == kMakeRow;
+}
+// What `expr` has given, as a field of a record.
+[[nodiscard]] FieldValue record_field(std::string_view name, const Expr& expr, Value value);
 // A record must have `count` fields, and this one in its place.
 [[nodiscard]] ExprPtr select_field(ExprPtr row, const CompositeField& field, std::size_t place,
                                    std::size_t count);

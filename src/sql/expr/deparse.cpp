@@ -131,8 +131,9 @@ class Deparser {
       std::string fields;
       for (std::size_t i = 1; i < node.args.size(); i += 2)
         fields.append(i == 1 ? "" : ", ") += text(*node.args[i]);
-      return fmt::format("ROW({}){}", fields,
-                         node.type.id == TypeId::kRecord ? "" : "::" + cast_name(node.type));
+      return fmt::format(
+          "ROW({}){}", fields,
+          node.type.id == TypeId::kRecord || node.as_written ? "" : "::" + cast_name(node.type));
     }
     const Value detail = node.args[1]->constant.get();
     if (node.function->name == kAllFields)

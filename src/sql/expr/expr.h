@@ -80,6 +80,7 @@ struct Expr {
   bool explicit_cast = false;                      // kCast
   bool variadic = false;        // A call of a routine whose last parameter is so. That argument is an array.
   bool saturating = false;      // kCast between dates and times for a comparison, which cannot overflow.
+  bool as_written = false;      // A ROW(...) that has its type only for a comparison, and is not rounded.
   bool without_domain = false;  // It was cast to its own type, which takes only a domain away.
   bool collated = false;        // COLLATE was written after it, and gave its type's collation.
   Casing casing = Casing::kAscii;  // kCall of a function that reads case.

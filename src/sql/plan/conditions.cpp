@@ -180,7 +180,7 @@ void add_time_hints(const QueryScope& scope, const Expr& term, std::vector<ExprP
     if (bound->type.id == TypeId::kTimestampTz)
       bound = binder.bind_function(kClockBound, {bound, make_constant(TypeId::kBool, Value::boolean(upper))});
     hints.push_back(make_compare(upper ? CompareOp::kLessOrEqual : CompareOp::kGreaterOrEqual, column,
-                                 binder.try_coerce(bound, column->type.id, Coercion::kAssignment)));
+                                 binder.coerce(bound, column->type.id, Coercion::kAssignment)));
   }
 }
 

@@ -328,7 +328,7 @@ ExprPtr QueryScope::reference(const VisibleColumn& column, std::uint16_t levels_
     inside->outer.further = true;
   if (levels_up > 0) inside->outer.slots.push_back(slot);
   ExprPtr expr = make_column(column.description().type, slot, levels_up, location);
-  return column.merged ? binder.try_coerce(expr, *column.merged, Coercion::kImplicit) : expr;
+  return column.merged ? binder.coerce(expr, *column.merged) : expr;
 }
 
 const VisibleColumn* QueryScope::find_column(std::string_view name, int location) const {

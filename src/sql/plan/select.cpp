@@ -55,10 +55,9 @@ class SelectPlanner final : public BoundSelect, private SelectClauses {
 
   void convert_output(std::size_t column, Type type) override {
     if (targets_[column]->type.id == TypeId::kUnknown) {
-      targets_[column] = scope_.binder.try_coerce(targets_[column], type, Coercion::kImplicit);
+      targets_[column] = scope_.binder.coerce(targets_[column], type);
     } else if (targets_[column]->type.id != type.id) {
-      conversions_[column] =
-          scope_.binder.try_coerce(make_column(targets_[column]->type, 0), type, Coercion::kImplicit);
+      conversions_[column] = scope_.binder.coerce(make_column(targets_[column]->type, 0), type);
     }
   }
 

@@ -81,9 +81,10 @@ Window::Bound bind_bound(QueryScope& scope, const PgQuery__WindowDef& over, bool
                    "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
   const SortKey& key = window.keys.back();
   const auto [measured_as, offset_type] = range_types(key.expr->type.id);
-  offset = scope.binder.try_coerce(offset, offset_type, Coercion::kImplicit);
-  if (!offset) throw unsupported("RANGE with an offset of this type", over.location);
-  window.measure = scope.binder.try_coerce(make_column(key.expr->type, 0), measured_as, Coercion::kImplicit);
+  const auto coerced = scope.binder.try_coerce(offset, offset_type, Coercion::kImplicit);
+  if (!coerced) throw unsupported("RANGE with an offset of this type", over.location);
+  offset = *coerced;
+  window.measure = scope.binder.coerce(make_column(key.expr->type, 0), measured_as);
   return {kind, offset,
           scope.binder.bind_operator(precedes != key.order.descending ? "-" : "+", window.measure,
                                      make_column(offset_type, 1))};

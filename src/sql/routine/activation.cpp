@@ -59,6 +59,7 @@ Activation::Activation(Runtime& runtime, const Program& program, RowStore* rows,
       must_catch_up_(runtime.transaction.changed_catalog()) {
   if (held_bytes_ > kUnchargedBytes) memory_.resize(held_bytes_);
   cells_.resize(program.variables.size());
+  if (is_volatile()) runtime.frame().callers_snapshot = nullptr;
 }
 
 Value Activation::run(std::span<const Value> arguments) try {
@@ -179,10 +180,26 @@ Activation::Fields Activation::fields_in(Value row) {
   return all;
 }
 
+Activation::Fields Activation::fields_in(const FieldValue& row) const {
+  Fields all = fields_in(row.value);
+  if (row.type == TypeId::kRecord) return all;
+  const Shape shape = fields_of_row(runtime_.catalog(), row.type).value_or(Shape());
+  auto rest = shape.begin();
+  for (FieldValue& field : all) {
+    const auto declared = std::ranges::find(rest, shape.end(), field.name, &CompositeField::name);
+    if (declared == shape.end() || declared->type.id != field.type) continue;
+    field.modifier = declared->type.modifier;
+    field.domain = declared->domain;
+    rest = declared + 1;
+  }
+  return all;
+}
+
 Activation::Fields Activation::fields_in(std::span<const OutputColumn> columns, const Value* values) {
   Fields all;
   for (const OutputColumn& column : columns)
-    all.push_back({column.name, column.type.id, values != nullptr ? values[all.size()] : Value()});
+    all.push_back({column.name, column.type.id, values != nullptr ? values[all.size()] : Value(),
+                   column.type.modifier, column.domain});
   return all;
 }
 
@@ -218,7 +235,7 @@ void Activation::assign(const Place& target, const FieldValue& given) {
   const TypeId type = variable.type.type.id;
   if (target.field.empty()) {
     if (given.type != type && is_composite(given.type) && is_composite(type) && !given.value.is_null())
-      return store_row(target.variable, fields_in(given.value));
+      return store_row(target.variable, fields_in(given));
     return store(target.variable, assign_value(given.value, given.type, variable.type, context_));
   }
   NamedType wanted{type_wanted_by(target)};
@@ -230,8 +247,10 @@ void Activation::assign(const Place& target, const FieldValue& given) {
     if (was_null) row.push_back({field.name, field.type.id, {}});
     if (field.name == target.field) wanted = {field.type, field.domain};
   }
-  *std::ranges::find(row, target.field, &FieldValue::name) = {
-      target.field, wanted.type.id, assign_value(given.value, given.type, wanted, context_)};
+  FieldValue& field = *std::ranges::find(row, target.field, &FieldValue::name);
+  if (type == TypeId::kRecord) wanted = {{field.type, field.modifier}, field.domain};
+  field.type = wanted.type.id;
+  field.value = assign_value(given.value, given.type, wanted, context_);
   store(target.variable, make_row(nullptr, row));
 }
 
@@ -248,6 +267,10 @@ void Activation::assign_row(std::span<const Place> targets, const Fields& row) {
 const CatalogPtr& Activation::present_catalog() {
   if (must_catch_up_ && is_volatile() && !runtime_.has_newest_catalog()) (void)runtime_.take_snapshot();
   return runtime_.shared_catalog();
+}
+
+void Activation::settle_snapshot() {
+  if (!is_volatile() && runtime_.frame().callers_snapshot == nullptr) own_snapshot_.emplace(runtime_);
 }
 
 void Activation::catch_up() {
@@ -306,7 +329,7 @@ const Formula& Activation::bind(const Fragment& gathered, TypeId wanted) {
       const PgQuery__ResTarget& target = *statement.select_stmt->target_list[0]->res_target;
       ExprPtr value = binder.bind(*target.val);
       if (wanted != TypeId::kUnknown && !is_composite(value->type.id)) {
-        if (ExprPtr cast = binder.try_coerce(value, wanted, Coercion::kAssignment)) value = std::move(cast);
+        value = binder.try_coerce(value, wanted, Coercion::kAssignment).value_or(value);
       }
       formula->expr = fold_constants(binder.resolve_unknown(value), runtime_);
       formula->heading = *target.name != '\0' ? target.name : column_heading(*target.val);
@@ -338,10 +361,11 @@ FieldValue Activation::compute(const Formula& gathered) {
     must_catch_up_ = true;
     value = expr.evaluate(context_);
   } else {
+    if (gathered.calls_routines && expr.volatility != Volatility::kImmutable) settle_snapshot();
     value = expr.evaluate(context_);
   }
   // It may point into a formula that the next catch_up() drops.
-  return {gathered.heading, expr.type.id, own_formulas_.empty() ? value : value.copy_to(arena_)};
+  return record_field(gathered.heading, expr, own_formulas_.empty() ? value : value.copy_to(arena_));
 }
 
 FieldValue Activation::evaluate(const Fragment& expression, TypeId wanted) {
@@ -375,6 +399,7 @@ NestedRequest Activation::request_for(const Fragment& gathered) const {
 }
 
 std::unique_ptr<NestedStatement> Activation::start(const Source& source) {
+  settle_snapshot();
   std::unique_ptr<NestedStatement> statement;
   if (source.is_dynamic) {
     const Value text = evaluate_as(*source.sql, TypeId::kText);

@@ -52,6 +52,8 @@ class Activation {
   // With no `shape`, the fields stay as they are. Otherwise those that are missing are NULL.
   Value make_row(const Shape* shape, const Fields& given);
   [[nodiscard]] static Fields fields_in(Value row);
+  // Each with its modifier and domain, for a record to keep.
+  [[nodiscard]] Fields fields_in(const FieldValue& row) const;
   // Without values, all are NULL.
   [[nodiscard]] static Fields fields_in(std::span<const OutputColumn> columns, const Value* values);
 
@@ -70,6 +72,8 @@ class Activation {
   // Of a text with several statements, the last. Null if it has none.
   std::unique_ptr<NestedStatement> start(const Source& source);
   std::unique_ptr<NestedStatement> start_query(const Source& source);
+  // Gives all the queries of a routine that is not volatile one snapshot, if its caller has none.
+  void settle_snapshot();
   // After anything that may have changed the catalog or the settings.
   void catch_up();
   const CatalogPtr& present_catalog();
@@ -132,6 +136,7 @@ class Activation {
   std::optional<Meaning> own_meaning_;
   std::map<const Fragment*, std::unique_ptr<Formula>> own_formulas_;
   bool must_catch_up_;
+  std::optional<Runtime::SeenByCallees> own_snapshot_;
   std::forward_list<std::pair<TypeId, Shape>> later_shapes_;
 
   int line_ = 0;

@@ -231,11 +231,13 @@ const Function& routine_caller(Volatility volatility) {
 
 Value call_procedure(const Expr& call, EvalContext& context, bool may_commit) {
   Runtime& runtime = context.environment->session();
+  std::optional<Runtime::SeenByCallees> seen_by_arguments(std::in_place, runtime);
   const std::vector<RoutineParameter>& parameters = require_routine(runtime.catalog(), call.index).parameters;
   std::vector<Value> values(parameters.size());
   for (std::size_t i = 0; i < values.size(); ++i) {
     if (parameters[i].is_input()) values[i] = call.args[i]->evaluate(context);
   }
+  seen_by_arguments.reset();  // No snapshot may outlive a commit.
   return invoke(runtime, call.index, {.arguments = values, .may_commit = may_commit}, *context.arena);
 }
 

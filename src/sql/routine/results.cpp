@@ -45,7 +45,7 @@ Value Activation::result_of(const FieldValue& given) {
     throw SqlError(sqlstate::kDatatypeMismatch,
                    "cannot return non-composite value from function returning composite type");
   if (program_.trigger_table != 0) return given.value;  // call_trigger() tests it.
-  const Fields row = fields_in(given.value);
+  const Fields row = type == TypeId::kRecord ? fields_in(given) : fields_in(given.value);
   require_result_types(row);
   return make_row(result_shape(row), row);
 }

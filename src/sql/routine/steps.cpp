@@ -269,9 +269,6 @@ Activation::Flow Activation::perform(const CallProcedure& step) {
     if (variable.constant) throw SqlError("22005", "variable \"{}\" is declared CONSTANT", variable.name);
   }
   must_catch_up_ = true;
-  // Functions among its arguments must see the present. Where it may commit, nothing holds an older snapshot.
-  std::optional<Runtime::SeenByCallees> present;
-  if (!may_commit_) present.emplace(runtime_);
   const Value result = call_procedure(call, context_, may_commit_);
   const Fields given = fields_in(targets.empty() ? Value() : result);
   for (std::size_t i = 0; i < given.size(); ++i) assign(*targets[i], given[i]);

@@ -14,6 +14,8 @@ namespace {
 
 constexpr int kMaxDepth = 50;
 constexpr std::size_t kHeaderBytes = 3;
+// In the place of a field's type: a modifier and a domain come first.
+constexpr Oid kLimitsFollow = 0;
 
 int depth_of(TypeId type, Value value) {
   if (value.is_null() || !holds_composites(type)) return 0;
@@ -63,6 +65,11 @@ void CompositeBuilder::add(const FieldValue& field) {
     throw SqlError(sqlstate::kStatementTooComplex, "rows are nested more than {} levels deep", kMaxDepth);
   Encoder out(packed_);
   out.put_sized(field.name);
+  if (field.modifier >= 0 || field.domain != 0) {
+    out.put(kLimitsFollow);
+    out.put(field.modifier);
+    out.put(field.domain);
+  }
   out.put(field.type);
   pack_value(field.value, packed_);
   check_value_size(packed_.size());
@@ -73,6 +80,17 @@ Value CompositeBuilder::finish(Arena& arena) {
   store(packed_.data(), size_);
   store(packed_.data() + sizeof size_, depth_);
   return Value::bytes(arena.copy(packed_));
+}
+
+FieldValue CompositeReader::next() {
+  FieldValue field{in_.get_sized(), in_.get<TypeId>(), {}};
+  if (static_cast<Oid>(field.type) == kLimitsFollow) {
+    field.modifier = in_.get<std::int32_t>();
+    field.domain = in_.get<Oid>();
+    field.type = in_.get<TypeId>();
+  }
+  field.value = unpack_value(in_);
+  return field;
 }
 
 std::optional<FieldValue> find_field(Value row, std::string_view name) {

@@ -1,5 +1,5 @@
 // Values of several fields: anonymous records, and the rows of tables, views and composite types. Each holds
-// the names and types of its fields, so reading one needs no catalog. None is ever stored.
+// the names and types of its fields, so reading one needs no catalog. A record is never stored.
 #pragma once
 
 #include <optional>
@@ -20,6 +20,9 @@ struct FieldValue {
   std::string_view name;
   TypeId type;
   Value value;
+  // What an assignment to the field must heed. Only a record has these, as the catalog knows any other row's.
+  std::int32_t modifier = -1;
+  Oid domain = 0;
 };
 
 class CompositeBuilder {
@@ -44,7 +47,7 @@ class CompositeReader {
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] int depth() const { return depth_; }
   [[nodiscard]] bool done() const { return in_.rest().empty(); }
-  FieldValue next() { return {in_.get_sized(), in_.get<TypeId>(), unpack_value(in_)}; }
+  FieldValue next();
 
  private:
   Decoder in_;
