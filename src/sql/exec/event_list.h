@@ -11,10 +11,11 @@
 namespace tideline::sql {
 
 struct QueuedEvent {
-  // NOLINTNEXTLINE(performance-enum-size): a Head is written as it is, so it must have no padding.
-  enum Kind : std::uint16_t { kChildWritten, kParentErased, kParentUpdated, kTrigger };
+  enum Kind : std::uint8_t { kChildWritten, kParentErased, kParentUpdated, kTrigger };
+  // It is written as it is, so it must have no padding.
   struct Head {
     Kind kind;
+    bool supersedes;  // This check of a child takes the place of the row's earlier ones.
     bool deferrable;
     bool initially_deferred;
     Oid source;   // The foreign key or the trigger,
@@ -22,7 +23,7 @@ struct QueuedEvent {
     Oid written;  // and the table that was written.
   };
   static Head head_for(Kind kind, const auto& source, Oid table, Oid written) {
-    return {kind, source.deferrable, source.initially_deferred, source.oid, table, written};
+    return {kind, false, source.deferrable, source.initially_deferred, source.oid, table, written};
   }
 
   Head head;

@@ -15,6 +15,41 @@ KeyAction action_for(const ForeignKey& key, QueuedEvent::Kind kind) {
   return kind == QueuedEvent::kParentErased ? key.on_delete : key.on_update;
 }
 
+// As in PostgreSQL, a child is checked in the turn of its last write. A trigger before that may add its
+// parent.
+class LastChecks {
+ public:
+  LastChecks(const EventList& events, MemoryAccount* account) : events_(events), memory_(account) {}
+
+  // `superseding` changes whenever the list gains such an event.
+  bool has_later(std::uint64_t number, const QueuedEvent& event, std::uint64_t superseding) {
+    if (superseding == 0 || event.head.kind != QueuedEvent::kChildWritten) return false;
+    if (std::exchange(superseding_, superseding) != superseding) read_from(std::max(number, read_));
+    const auto found = last_.find(row_of(event));
+    return found != last_.end() && found->second > number;
+  }
+
+ private:
+  using Row = std::tuple<Oid, Oid, Bytes>;
+  static Row row_of(const QueuedEvent& event) {
+    return {event.head.source, event.head.written, Bytes(event.row)};
+  }
+
+  void read_from(std::uint64_t first) {
+    events_.for_each_so_far(first, [this](std::uint64_t number, const QueuedEvent& event) {
+      if (event.head.supersedes && last_.insert_or_assign(row_of(event), number).second)
+        memory_.resize(memory_.bytes() + 2 * sizeof(Row) + event.row.size());
+    });
+    read_ = events_.size();
+  }
+
+  const EventList& events_;
+  MemoryCharge memory_;
+  std::map<Row, std::uint64_t> last_;
+  std::uint64_t read_ = 0;
+  std::uint64_t superseding_ = 0;
+};
+
 }  // namespace
 
 EventQueue::EventQueue(Runtime& runtime)
@@ -32,6 +67,7 @@ bool EventQueue::Choices::defer(const QueuedEvent::Head& head) const {
 // deferred. Where there can be none of those, that need not wait.
 void EventQueue::add(const QueuedEvent& event) {
   used_ = true;
+  if (event.head.kind == QueuedEvent::kTrigger && event.head.deferrable) has_deferrable_triggers_ = true;
   StatementFrame& frame = runtime_.frame();
   if (frame.execution == nullptr || frame.execution->runs_statements) {
     frame.has_undecided_events = frame.has_undecided_events || event.head.deferrable;
@@ -44,6 +80,7 @@ void EventQueue::add(const QueuedEvent& event) {
 void EventQueue::defer(const QueuedEvent& event) {
   open_backlog(event.head);
   deferred_.add(event);
+  if (event.head.supersedes) ++superseding_;
 }
 
 void EventQueue::open_backlog(const QueuedEvent::Head& head) {
@@ -92,11 +129,12 @@ void EventQueue::run_deferred(bool commits) {
     const InUse pending(*this);
     std::ranges::transform(due, std::back_inserter(in_use_), &Backlog::written);
     const std::uint64_t first = std::ranges::min(due, {}, &Backlog::first).first;
+    LastChecks checks(deferred_, runtime_.memory);
     deferred_.for_each_so_far(first, [&](std::uint64_t number, const QueuedEvent& event) {
       const auto covers = [&](const Backlog& backlog) {
         return backlog.source == event.head.source && backlog.first <= number;
       };
-      if (std::ranges::none_of(due, covers)) return;
+      if (std::ranges::none_of(due, covers) || checks.has_later(number, event, superseding_)) return;
       if (event.head.kind == QueuedEvent::kTrigger && !seen_by_stable_triggers)
         seen_by_stable_triggers.emplace(runtime_);
       run(event);
@@ -135,6 +173,8 @@ void EventQueue::end_transaction() noexcept {
   if (std::exchange(used_, false) || !runtime_.frame().targets.empty()) [[unlikely]] {
     roll_back_to({});
     choices_ = {};
+    has_deferrable_triggers_ = false;
+    superseding_ = 0;
   }
 }
 

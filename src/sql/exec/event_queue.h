@@ -69,6 +69,8 @@ class EventQueue {
   void mark_pending(const QueuedEvent::Head& head) {
     if (choices_.defer(head)) open_backlog(head);
   }
+  // Only then can anybody tell in which turn a deferred key is checked.
+  [[nodiscard]] bool has_deferrable_triggers() const { return has_deferrable_triggers_; }
   // Only for its own writes: a statement around it may be halfway through some that belong together.
   void end_statement(const StatementFrame& frame, const txn::Snapshot& snapshot) {
     if (frame.events.size() > 0 || !frame.targets.empty()) [[unlikely]]
@@ -106,6 +108,8 @@ class EventQueue {
 
   Runtime& runtime_;
   bool used_ = false;
+  bool has_deferrable_triggers_ = false;  // Or had, in this transaction.
+  std::uint64_t superseding_ = 0;         // How many such events it has deferred.
   EventList deferred_;
   Choices choices_;
   std::uint64_t level_ = 0;

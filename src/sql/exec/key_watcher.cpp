@@ -38,7 +38,8 @@ class KeyWatcher final : public RowListener {
     return *execution_.catalog->tables.at(watch.key->parent);
   }
   void pack(const Watch& watch, const Value* row);
-  void add_for_child(const Watch& watch, const Value* row, ByteView row_key);
+  [[nodiscard]] bool moves_turn(const Watch& watch, const RowChange& change) const;
+  void add_for_child(const Watch& watch, const RowChange& change);
   void add_for_parent(const Watch& watch, const Value* before, const Value* after);
 
   const Execution& execution_;
@@ -104,11 +105,18 @@ bool KeyWatcher::Watch::needs_parent(const Value* row) const {
   return key->match_full ? nulls_in(row) < columns.size() : nulls_in(row) == 0;
 }
 
-void KeyWatcher::add_for_child(const Watch& watch, const Value* row, ByteView row_key) {
-  if (!watch.needs_parent(row)) return;
+bool KeyWatcher::moves_turn(const Watch& watch, const RowChange& change) const {
+  return change.written_before && watch.key->deferrable &&
+         execution_.runtime().events.has_deferrable_triggers();
+}
+
+void KeyWatcher::add_for_child(const Watch& watch, const RowChange& change) {
+  if (!watch.needs_parent(change.after)) return;
   values_.clear();
-  pack(watch, row);
-  execution_.runtime().events.add({watch.child_written(table_), row_key, values_});
+  pack(watch, change.after);
+  QueuedEvent::Head head = watch.child_written(table_);
+  head.supersedes = moves_turn(watch, change);
+  execution_.runtime().events.add({head, change.key, values_});
 }
 
 void KeyWatcher::add_for_parent(const Watch& watch, const Value* before, const Value* after) {
@@ -146,7 +154,7 @@ void KeyWatcher::row_changed(const RowChange& change) {
     case RowChange::Kind::kInsert:
       for (const Watch& watch : as_child_) {
         execution_.runtime().events.mark_pending(watch.child_written(table_));
-        add_for_child(watch, change.after, change.key);
+        add_for_child(watch, change);
       }
       return;
     case RowChange::Kind::kUpdate:
@@ -177,9 +185,9 @@ void KeyWatcher::updated(const RowChange& change) {
       execution_.runtime().events.mark_pending(watch.child_written(table_));
     // An earlier event would not find a row that has moved. PostgreSQL checks any second write, which shows
     // only on a row that was never checked.
-    if ((own && (change.moved || watch.key->not_valid)) ||
+    if ((own && (change.moved || watch.key->not_valid)) || moves_turn(watch, change) ||
         (watch.assigned && !std::ranges::all_of(watch.columns, is_equal)))
-      add_for_child(watch, after, change.key);
+      add_for_child(watch, change);
   }
 }
 

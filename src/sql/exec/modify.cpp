@@ -217,6 +217,10 @@ class Update final : public RowChanger {
   RowOutcome act(txn::Row& row) override { return counted(updater_.update(row)); }
   [[nodiscard]] txn::RowLock lock_mode() const override { return writer().update_lock(); }
   [[nodiscard]] bool can_defer() const override {
+    // A batch would not move the checks of its rows to their new turns.
+    if (runtime().events.has_deferrable_triggers() &&
+        std::ranges::any_of(table().foreign_keys, &ForeignKey::deferrable))
+      return false;
     return can_defer_ && (table().partition_of == 0 || writer().can_defer_updates());
   }
   void defer() override { updater_.defer(target().scan->row()); }
