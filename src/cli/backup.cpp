@@ -60,7 +60,7 @@ void print_table(const repo::Inspection& seen) {
     const std::string state =
         seen.why_broken(backup)                      ? paint(Colour::kRed, "broken")
         : backup.abandoned_by(seen.overview.history) ? paint(Colour::kYellow, "abandoned")
-        : seen.cold.contains(backup.id)              ? paint(Colour::kYellow, "cold")
+        : seen.is_cold(backup)                       ? paint(Colour::kYellow, "cold")
         : complete                                   ? paint(Colour::kGreen, "complete")
                    : paint(backup.state == BackupState::kFailed ? Colour::kRed : Colour::kYellow,
                            name_of(backup.state));
@@ -81,7 +81,7 @@ void print_table(const repo::Inspection& seen) {
                  backup.timeline.number);
     } else if (backup.outlives_log) {
       fmt::print("{0}: outlives the log; {1}it restores to its end mark, with --backup {0}\n", backup.id,
-                 seen.cold.contains(backup.id) ? "once fetched back from cold storage, " : "");
+                 seen.is_cold(backup) ? "once fetched back from cold storage, " : "");
     }
     if (backup.kept_by_hand) fmt::print("{}: kept by hand\n", backup.id);
   }
@@ -134,7 +134,7 @@ Result<> list(const BackupFlags& flags) {
     for (const BackupInfo& backup : seen.overview.backups) {
       Json& json = all.emplace_back(json_of(backup));
       json["abandoned"] = backup.abandoned_by(seen.overview.history);
-      json["cold"] = seen.cold.contains(backup.id);
+      json["cold"] = seen.is_cold(backup);
       for (const repo::Pin& pin : seen.pins) {
         if (backup.start >= pin.from) json["pins"].push_back(pin.name());
       }
@@ -190,25 +190,55 @@ Result<> keep(const BackupFlags& flags) {
   return {};
 }
 
-// What the flags do not say comes from the shard's settings.
-Result<repo::Keep> wanted_by(const BackupFlags& flags, const Config& shard) {
-  Config own = flags.repo.second ? shard.for_second() : shard;
-  const SettingValues of_second = shard.for_second().shared_values();
-  for (const auto& [key, flag, value] :
-       {std::tuple{"backup_keep_monthly", "--keep-monthly", flags.keep_monthly},
-        {"log_keep", "--log-keep", flags.log_keep}}) {
-    if (!value.empty()) {
-      TRY(own.set_shared(key, value));
-    } else if (!flags.repo.url.empty() && own.shared_values().at(key) != of_second.at(key)) {
-      return fail(ErrorCode::kInvalid,
-                  "the shard's two repositories differ in {}, and --repo does not say which this is; give {}",
-                  key, flag);
+// What the repository, this command's file and each node that answers take for the shard's settings.
+Result<std::vector<Config>> wishes_for(const BackupFlags& flags, repo::Repository& repository) {
+  Result<StoredSettings> stored = repo::load_settings(repository, {});
+  if (!stored && stored.error().code == ErrorCode::kCorrupt) {
+    if (flags.keep_monthly.empty() || flags.log_keep.empty()) {
+      return fail(ErrorCode::kCorrupt,
+                  "{}. A running primary mends that within a minute; or give --keep-monthly and --log-keep",
+                  stored.error().message);
     }
+    stored = StoredSettings();
   }
+  StoredSettings shard = TRY(std::move(stored));
+  MemberFiles files{.known = {{"", shard.files}}};
+  if (const Result<Config> own = flags.repo.shard.load()) files.known[""] = own->shared_values();
+  for (const auto& [node, view] : flags.repo.ask_nodes("settings.show")) {
+    files.known[node] = view.at("file");
+    if (view.at("version") <= shard.version) continue;
+    shard.version = view.at("version");
+    shard.values = view.at("shard");
+  }
+  return wishes_of(shard, files);
+}
+
+// What the flags do not say is the most that any of `wishes` keeps.
+Result<repo::Keep> wanted_by(const BackupFlags& flags, const std::vector<Config>& wishes) {
   repo::Keep keep(flags.keep);
-  keep.grace = flags.grace.empty() ? grace_of(own) : TRY(parse_duration(flags.grace));
-  keep.months = own.backup_keep_monthly;
-  keep.log = log_to_keep(own);
+  repo::Keep::Log log;
+  for (const Config& shard : wishes) {
+    Config own = flags.repo.second ? shard.for_second() : shard;
+    const SettingValues of_second = shard.for_second().shared_values();
+    for (const auto& [key, flag, value] :
+         {std::tuple{"backup_keep_monthly", "--keep-monthly", flags.keep_monthly},
+          {"log_keep", "--log-keep", flags.log_keep}}) {
+      if (!value.empty()) {
+        TRY(own.set_shared(key, value));
+      } else if (!flags.repo.url.empty() && own.shared_values().at(key) != of_second.at(key)) {
+        return fail(
+            ErrorCode::kInvalid,
+            "the shard's two repositories differ in {}, and --repo does not say which this is; give {}", key,
+            flag);
+      }
+    }
+    keep.grace = std::max(keep.grace, grace_of(own));
+    keep.months = std::max<std::size_t>(keep.months, own.backup_keep_monthly);
+    const repo::Keep::Log wished = log_to_keep(own).value_or(repo::Keep::Log{.backups = flags.keep});
+    log = {std::max(log.span, wished.span), std::max(log.backups, wished.backups)};
+  }
+  if (log.span != Duration()) keep.log = log;
+  if (!flags.grace.empty()) keep.grace = TRY(parse_duration(flags.grace));
   return keep;
 }
 
@@ -216,8 +246,8 @@ Result<> expire(const BackupFlags& flags) {
   const Config config = TRY(flags.repo.load());
   const auto repository = TRY(open_repository(config));
   TRY(repository->connect({}));
-  const repo::Keep keep =
-      TRY(wanted_by(flags, with_values(config, TRY(repo::load_settings(*repository, {})).values)));
+  repo::Keep keep = TRY(wanted_by(flags, TRY(wishes_for(flags, *repository))));
+  if (flags.repo.url.empty() && !config.second_repo.empty()) keep.other = config.second_repo;
   const repo::Expiry expiry = TRY(repo::expire(*repository, keep, flags.dry_run, {}));
   if (expiry.still_full)
     note(

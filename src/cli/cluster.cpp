@@ -79,7 +79,10 @@ Result<> create(const LocalShard& shard, const UpFlags& flags) {
   const Config own = TRY(Config::from_overrides(settings));
   TRY(check_repository_is_free(own));
 
-  const Path first_data = shard.dir() / "n1";
+  Settings of_first = settings_for("n1", flags.all_settings());
+  of_first.insert(of_first.begin(), "data_dir=" + (shard.dir() / "n1").string());
+  of_first.insert(of_first.begin(), settings.begin(), settings.end());
+  const Path first_data = TRY(Config::from_overrides(of_first)).data_dir;
   if (!flags.from_repo.empty()) {
     settings.push_back("repo=" + flags.from_repo);
     TRY(restore_into(TRY(Config::from_overrides(settings)), flags.target, flags.demand, first_data));

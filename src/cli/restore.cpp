@@ -260,6 +260,19 @@ Result<Config> RepoChoice::load() const {
   return second ? second_of(config) : config;
 }
 
+std::map<std::string, Json> RepoChoice::ask_nodes(std::string_view operation, const Json& arguments) const {
+  std::map<std::string, Json> answers;
+  if (!url.empty()) return answers;
+  const Result<ShardLink> link = ShardLink::open(shard);
+  if (!link) return answers;
+  for (const Survey survey = link->survey(); const NodeView& node : survey.nodes) {
+    if (!node.answers()) continue;
+    if (auto answer = link->call(node.member, operation, arguments))
+      answers[node.member.name] = *std::move(answer);
+  }
+  return answers;
+}
+
 Result<Config> second_of(const Config& config) {
   if (config.second_repo.empty()) return fail(ErrorCode::kInvalid, "--second needs the setting second_repo");
   return config.for_second();
@@ -303,7 +316,12 @@ Result<> restore_into(const Config& source, const TargetFlags& target, const Dem
 }
 
 Result<> pass_on_schedule(const Config& source, const Path& data_dir) {
-  SettingValues schedule = TRY(inherit_schedule(*TRY(open_repository(source)), data_dir));
+  Result<SettingValues> inherited = inherit_schedule(*TRY(open_repository(source)), data_dir);
+  if (!inherited && inherited.error().code == ErrorCode::kCorrupt) {
+    note("The backup schedule could not be read, so set it anew: " + inherited.error().message);
+    return {};
+  }
+  SettingValues schedule = TRY(std::move(inherited));
   if (!schedule["backup_at"].empty()) {
     note(fmt::format("The new shard keeps the backup schedule, at {} UTC. See: tideline settings show",
                      schedule["backup_at"]));

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "cli/command.h"
+#include "node/admin/client.h"
 #include "repo/restore/restore.h"
 
 namespace tideline::cli {
@@ -40,6 +42,9 @@ struct RepoChoice {
 
   void add_options(Command& command);
   [[nodiscard]] Result<Config> load() const;
+  // By name, the answers of those of the shard's nodes that give one. With --repo, none is asked.
+  [[nodiscard]] std::map<std::string, admin::Json> ask_nodes(
+      std::string_view operation, const admin::Json& arguments = admin::Json::object()) const;
 };
 
 // Config::for_second(), if there is one.

@@ -80,6 +80,43 @@ TEST_F(LongKeep, TheLossOfItsOwnLogIsNoticed) {
   EXPECT_THAT(problems(), ElementsAre(HasSubstr("gap")));
 }
 
+TEST_F(LongKeep, OneThatIsMovedAwayListsAsColdAndKeepsItsLog) {
+  must(keep_backup(*shard.repository, "b", {}));
+  expire_to(1);
+  for (const std::string id : {"a", "b"}) {
+    std::filesystem::rename(shard.root() / "backups" / id, shard.dir.path() / id);
+    EXPECT_THAT(expire_to(1), ElementsAre("a", "b", "e"));
+    EXPECT_TRUE(inspect().is_cold(shard.listed("b")));
+    EXPECT_THAT(shard.plan({.backup = "b"}).error().message, HasSubstr("cold storage"));
+  }
+  EXPECT_THAT(inspect().losses.describe(), IsEmpty());
+  EXPECT_THAT(problems(), IsEmpty());
+  for (const std::string id : {"a", "b"})
+    std::filesystem::rename(shard.dir.path() / id, shard.root() / "backups" / id);
+  EXPECT_TRUE(shard.restores({.backup = "b"}, shard.listed("b").end));
+}
+
+TEST_F(LongKeep, AMonthlyOneSurvivesExpiryWhileItIsFetchedBack) {
+  Keep keep(1);
+  keep.months = 84;
+  expire_to(keep);
+  const Path warm = shard.root() / "backups/a";
+  const Path cold = shard.dir.path() / "cold";
+  std::filesystem::rename(warm, cold);
+  for (const std::string& name : must(list_directory(cold))) {
+    EXPECT_THAT(expire_to(keep), testing::Contains("a"));
+    std::filesystem::create_directories(warm);
+    std::filesystem::rename(cold / name, warm / name);
+  }
+  EXPECT_TRUE(shard.restores({.backup = "a"}, shard.listed("a").end));
+}
+
+TEST_F(LongKeep, TheLossOfItsMarkDoesNotReleaseIt) {
+  must(keep_backup(*shard.repository, "c", {}));
+  must(remove_tree(shard.root() / "kept"));
+  EXPECT_THAT(expire_to(1), ElementsAre("c", "e"));
+}
+
 TEST_F(LongKeep, ABrokenBackupIsRefused) {
   must(shard.repository->remove(keys_in(shard.root(), "backups/a/pages/").front(), {}));
   EXPECT_THAT(keep_backup(*shard.repository, "b", {}).error().message, HasSubstr("missing"));

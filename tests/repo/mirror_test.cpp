@@ -4,10 +4,14 @@
 #include <gmock/gmock.h>
 
 #include "repo/archive/claim.h"
+#include "repo/archive/landmarks.h"
+#include "repo/archive/refill.h"
 #include "repo/backup/manifest.h"
 #include "repo/fixture.h"
 #include "repo/minio.h"
+#include "repo/store/names.h"
 #include "repo/upkeep/expire.h"
+#include "repo/upkeep/inspection.h"
 #include "repo/upkeep/long_keep.h"
 
 namespace tideline::repo {
@@ -209,6 +213,116 @@ TEST_F(TwoRepositories, AnEmptyPlaceIsNotBegunTwice) {
   must(remove_tree(far));
   EXPECT_THAT(found_second(*first, *second, {}).error().message, HasSubstr("backup init --second"));
   EXPECT_FALSE(path_exists(far));
+}
+
+TEST_F(TwoRepositories, ARollbackPastTheSecondsExpiryLeavesItAbleToRestore) {
+  add_second();
+  take(shard, "a");
+  abandon([&] {
+    for (const char* id : {"x", "y", "z"}) take(shard, id);
+    must(catch_up());
+    must(expire(*second, 1, false, {}));
+  });
+  must(claim(*second, shard.primary->log->history(), {}));
+  shard.archive_all();
+  start_archiver();
+  must(catch_up());
+  EXPECT_TRUE(second_restores("a"));
+  take(shard, "b");
+  must(catch_up());
+  EXPECT_TRUE(second_restores("b"));
+}
+
+TEST_F(TwoRepositories, TheCutOfAnAbandonedHistoryExcusesNoLostLog) {
+  abandon([&] {
+    for (const char* id : {"x", "y", "z"}) take(shard, id);
+    must(expire(*first, 1, false, {}));
+  });
+  const Lsn lost = shard.archive_all();
+  shard.commit_many(5);
+  const Lsn end = shard.archive_all();
+  const auto archive = [&] { return must(ArchiveIndex::open_timeline(*first, 0, {})); };
+  for (const bool of_earlier_release : {false, true}) {
+    for (const Listing listing = must(first->list(kLogFolder, {})); const auto& object : listing.objects) {
+      if (of_earlier_release && numbers_in<2>(object.name)) must(first->remove("log/" + object.name, {}));
+    }
+    EXPECT_EQ(must(archive().expired_before()), shard.primary->log->history().entries().back().start);
+    must(first->remove(must(archive().covering(lost))->key, {}));
+    EXPECT_GT(must(refill_archive(*first, *shard.primary->log, Lsn(), end, kSmallChunks, {})), 0U);
+  }
+}
+
+TEST_F(TwoRepositories, APinAtNoKnownBackupSparesAll) {
+  add_second();
+  take(shard, "a");
+  take(shard, "b");
+  must(move_pin_for_other(*first, shard.archive_all() + kMiB, second->url(), {}));
+  EXPECT_THAT(must(expire(*first, 1, true, {})).removed, IsEmpty());
+}
+
+TEST_F(TwoRepositories, ThePinOfALostOtherSparesAllUntilANewOneIsBegun) {
+  add_second();
+  take(shard, "a");
+  take(shard, "b");
+  must(catch_up());
+  const auto removed_beside = [&](const std::string& other) {
+    Keep keep(1);
+    keep.other = other;
+    return ids_of(must(expire(*first, keep, true, {})).removed);
+  };
+  EXPECT_THAT(removed_beside(second->url()), ElementsAre("a"));
+  EXPECT_THAT(removed_beside("/a/new/place"), IsEmpty());
+  EXPECT_THAT(removed_beside(""), IsEmpty());
+  must(release_pin(*first, must(list_pins(*first, {})).front().id, {}));
+  EXPECT_THAT(removed_beside("/a/new/place"), IsEmpty());
+  EXPECT_THAT(removed_beside(""), ElementsAre("a"));
+}
+
+TEST_F(TwoRepositories, AReleasedPinComesBackOnlyOnceTheOtherHasCaughtUp) {
+  add_second();
+  take(shard, "a");
+  must(catch_up());
+  archiver.reset();
+  take(shard, "b");
+  must(release_pin(*first, must(list_pins(*first, {})).front().id, {}));
+  must(catch_up());
+  EXPECT_THAT(ids_of(must(expire(*first, 1, false, {})).removed), ElementsAre("a"));
+  start_archiver();
+  must(catch_up());
+  EXPECT_EQ(must(list_pins(*first, {})).at(0).from, shard.listed("b").start);
+}
+
+TEST_F(TwoRepositories, AnEmptyPlaceIsNotBegunAgainAfterItsPinIsReleased) {
+  add_second();
+  archiver.reset();
+  must(remove_tree(far));
+  must(release_pin(*first, must(list_pins(*first, {})).front().id, {}));
+  EXPECT_FALSE(found_second(*first, *second, {}));
+  EXPECT_FALSE(path_exists(far));
+}
+
+TEST_F(TwoRepositories, ANewOneLearnsOfEarlierStepsOfTheClock) {
+  const History history = shard.primary->log->history();
+  must(first->put(Landmarks::ClockStep{shard.archive_all(), wall_now() + 1h, wall_now()}.key(history), {},
+                  {}));
+  add_second();
+  must(catch_up());
+  EXPECT_EQ(must(Landmarks::read(*second, history, {})).clock_steps.size(), 1U);
+}
+
+TEST_F(TwoRepositories, TheLossOfAnAbandonedBackupsLogIsNoticed) {
+  BackupInfo busy;
+  abandon([&] {
+    const std::jthread load = shard.start_load();
+    for (int tries = 0; busy.end == busy.start.value_or(Lsn()); ++tries)
+      busy = shard.back_up({.id = fmt::format("busy-{}", tries)});
+  });
+  shard.archive_all();
+  const auto is_broken = [&] { return must(Inspector().look(*first, Lsn(), 1000, {})).why_broken(busy); };
+  EXPECT_FALSE(is_broken());
+  must(first->remove(
+      must(must(ArchiveIndex::open_timeline(*first, 1, {})).covering(Lsn(busy.end.offset() - 1)))->key, {}));
+  EXPECT_TRUE(is_broken());
 }
 
 TEST_F(TwoRepositories, TheSecondMayBeUnderObjectLock) {

@@ -29,7 +29,7 @@ class FreshCopy : public testing::Test {
   }
   void expect_log_kept_while_archiving_goes_on(const char* reason) {
     const auto archived = [this] { return std::min(end, copied + static_cast<unsigned>(++looks)); };
-    look = std::make_unique<SecondLook>(shard.repository, shard.first.log->history(), copied, archived, 0s);
+    look = std::make_unique<SecondLook>(shard.repository, shard.first.log->history(), copied, archived);
     ASSERT_TRUE(eventually([&] { return looks > 12; }));
     EXPECT_EQ(kept_from(), copied);
     EXPECT_THAT(look->trouble().lasting().value_or(Error{}).message, testing::HasSubstr(reason));
@@ -60,7 +60,7 @@ TEST_F(FreshCopy, IsStaleBeforeThatLogMayGo) {
 TEST_F(FreshCopy, IsOutdatedByAStoreThatIsTooSlowForTheFirstLooks) {
   const ArmedFault slow("repo.store", []() -> Result<> { return sleep_for(30ms), Result<>(); });
   look = std::make_unique<SecondLook>(
-      shard.repository, shard.first.log->history(), copied, [this] { return end; }, 3min, 100ms);
+      shard.repository, shard.first.log->history(), copied, [this] { return end; }, nullptr, 100ms);
   EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
   look.reset();
 }
@@ -73,6 +73,19 @@ TEST_F(FreshCopy, ThatIsInPlaceAlreadyKeepsThatLogUntilItIsPutBack) {
   must(refill_archive(*shard.repository, *shard.first.log, Lsn(), end, kSmallChunks, {}));
   EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
   EXPECT_TRUE(shard.restores({}, end));
+}
+
+TEST_F(FreshCopy, ThatLacksLogIsReportedAndKeepsItForAsLongAsANodeHasIt) {
+  put_copy_in_place();
+  std::atomic<Lsn> oldest = copied;
+  const Running<SecondLook> own = std::make_unique<SecondLook>(
+      shard.repository, shard.first.log->history(), copied, [this] { return ++looks, end; },
+      [&](const std::stop_token&) { return oldest.load(); });
+  ASSERT_TRUE(eventually([&] { return looks > 2; }));
+  EXPECT_EQ(own->seen(), copied);
+  EXPECT_THAT(own->trouble().lasting().value_or(Error{}).message, testing::HasSubstr("has a gap"));
+  oldest = end;
+  EXPECT_TRUE(eventually([&] { return own->seen() == end; }));
 }
 
 TEST_F(FreshCopy, ThatIsKnownToBeStaleKeepsTheLogThatWentThere) {

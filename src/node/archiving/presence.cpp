@@ -3,6 +3,22 @@
 #include "node/config/repo_settings.h"
 
 namespace tideline {
+namespace {
+
+// A member that is silent may have any.
+Lsn oldest_log_of_members(Storage& storage, Links& links, const std::stop_token& stop) {
+  Lsn oldest = storage.log().start();
+  for (const ShardRecord record = *links.records.known(); const Member& member : record.members) {
+    if (member.name == links.config.name) continue;
+    const Result<Bytes> reply = links.peers->call(member, Request::kProbe, {}, now() + 5s, stop);
+    const Result<NodeReport> report = reply ? decode_report(*reply) : fail(reply.error());
+    if (!report) return {};
+    oldest = std::min(oldest, report->start);
+  }
+  return oldest;
+}
+
+}  // namespace
 
 repo::Presence::Primary pulsing_primary(Storage& storage, Links& links, LogSender& sender,
                                         const ArchiveDuty& archiver) {
@@ -31,6 +47,7 @@ std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, R
   repo::Presence::Primary primary = pulsing_primary(storage, links, sender, archiver);
   primary.all_have_moved = std::bind_front(&TallyKeeper::all_have_moved, &link.tally_keeper());
   primary.settle = [&link] { link.tally_keeper().home().settle(); };
+  primary.oldest_log = std::bind_front(oldest_log_of_members, std::ref(storage), std::ref(links));
   primary.seen_before = storage.released() != Lsn()
                             ? storage.released()
                             : link.tally_keeper().seen_at_least(storage.log().start());

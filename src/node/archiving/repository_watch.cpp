@@ -99,6 +99,9 @@ Result<> RepositoryWatch::inspect(repo::Inspector& inspector, const std::stop_to
     const Lsn archived = std::min(storage_.archived(), standing_.report().end);
     return inspector.look(*repository_, archived, kListingsForEachLook, stop);
   };
+  // The nodes keep this log until the archive has it, whether or not a restore needs it yet.
+  if (storage_.released() < std::exchange(archived_at_last_look_, storage_.archived()))
+    (void)refill(*repository_, storage_.released(), stop);
   auto found = look();
   if (found ? !found->losses.gaps.empty() : repo::is_about_contents(found.error())) {
     if (refill(*repository_, found ? found->losses.gaps.front().from : Lsn(), stop)) found = look();

@@ -34,6 +34,7 @@ class RepositoryWatch {
   // Not the node's own, which keeps to the first repository that it meets, and so would refuse one begun
   // anew.
   std::shared_ptr<repo::Repository> repository_;
+  Lsn archived_at_last_look_;
   mutable Mutex mutex_;  // Guards the next three.
   repo::RepositoryOptions options_;
   std::optional<repo::Inspection> inspection_;

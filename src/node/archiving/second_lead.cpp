@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kLongestDrain = 1s;
 constexpr Duration kSlowestRetry = 1min;
+constexpr Duration kGapBetweenSettingsLooks = 1min;
 constexpr int kQuietFailures = 3;  // Expiry gives way to a restore or a copy that is just starting.
 
 }  // namespace
@@ -77,9 +78,10 @@ void SecondLead::run(const std::stop_token& stop) {
 Result<> SecondLead::pass_on_settings(const std::stop_token& stop) {
   StoredSettings settings = links_.settings.view().shard;
   const std::uint64_t version = settings.version;
-  if (version == settings_version_) return {};
+  if (version == 0 || (version == settings_version_ && now() < settings_seen_at_ + kGapBetweenSettingsLooks))
+    return {};
   repo::Repository& second = *links_.repo.second();
-  const StoredSettings stored = TRY(repo::load_settings(second, stop));
+  const StoredSettings stored = TRY(repo::load_settings_to_mend(second, stop));
   if (stored.values != settings.values || stored.files != settings.files) {
     TRY(second.connect_to_write(stop));
     TRY(repo::require_admitted(second, history_, stop));
@@ -87,6 +89,7 @@ Result<> SecondLead::pass_on_settings(const std::stop_token& stop) {
     TRY(repo::store_settings(second, settings, stop));
   }
   settings_version_ = version;
+  settings_seen_at_ = now();
   return {};
 }
 

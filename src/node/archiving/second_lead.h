@@ -28,7 +28,8 @@ class SecondLead {
   Links& links_;
   const History history_;
   const Retention retention_;
-  std::uint64_t settings_version_ = 0;     // These two are the task's.
+  std::uint64_t settings_version_ = 0;  // These three are the task's.
+  Instant settings_seen_at_;
   std::vector<std::string> expired_with_;  // The backups that the last expiry left.
 
   mutable Mutex mutex_;

@@ -8,6 +8,7 @@ namespace {
 
 // So long has the first repository to get the log from the nodes.
 constexpr int kIntervalsOfPatience = 3;
+constexpr std::size_t kChunksAtOnce = 12;  // It must keep up with a shard at its peak.
 
 // The log as it was at the last look.
 struct Earlier {
@@ -16,14 +17,34 @@ struct Earlier {
   Lsn saved;
 };
 
+// Gives how far it got. A name does not show that the log's only other copy is sound.
+Result<Lsn> read_back(repo::Repository& second, repo::ArchiveIndex& archive, Lsn from, Lsn until,
+                      const std::stop_token& stop) {
+  std::vector<repo::Chunk> chunks;
+  while (from < until && chunks.size() < kChunksAtOnce) {
+    const auto chunk = TRY(archive.covering(from));
+    if (!chunk) break;
+    from = chunks.emplace_back(*chunk).usable_end;
+  }
+  TRY(parallel_for("second-read", chunks.size(), chunks.size(), [&](std::size_t index) {
+    repo::ObjectBuffers buffers;
+    return repo::load_chunk(second, chunks[index], archive.history(), buffers.contents, buffers.scratch,
+                            stop);
+  }));
+  return std::min(from, until);
+}
+
 Result<> look(Storage& storage, repo::Repository& second, const Earlier& log, const std::stop_token& stop) {
   // Members catch up only from the first.
   const Lsn wanted = std::min(log.saved, storage.needed_by_members());
-  const Lsn from = std::max({storage.released(), storage.in_second(), log.start});
+  Lsn from = std::max({storage.released(), storage.in_second(), log.start});
   if (from >= wanted) return {};
   repo::ArchiveIndex archive = TRY(repo::ArchiveIndex::open(second, log.history, stop));
-  storage.note_in_second(log.history, std::min(wanted, TRY(archive.reach(from, wanted))));
-  return {};
+  while (true) {
+    const Lsn reached = TRY(read_back(second, archive, from, wanted, stop));
+    if (std::exchange(from, reached) == reached) return {};
+    storage.note_in_second(log.history, reached);
+  }
 }
 
 }  // namespace

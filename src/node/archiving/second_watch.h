@@ -6,7 +6,7 @@
 
 namespace tideline {
 
-// While the first repository is late, lets go of the log that this node itself sees in the second.
+// While the first repository is late, lets go of the log that this node itself has read back from the second.
 [[nodiscard]] Task start_second_watch(Storage& storage, Links& links);
 
 }  // namespace tideline

@@ -112,6 +112,15 @@ std::optional<repo::Keep::Log> log_to_keep(const Config& config) {
   return repo::Keep::Log{config.log_keep, static_cast<std::size_t>(turns) + 1};
 }
 
+std::vector<Config> wishes_of(const StoredSettings& shard, const MemberFiles& files) {
+  std::vector<Config> wishes;
+  for (const auto& [node, file] : files.known) {
+    wishes.push_back(with_values(with_values({}, file), shard.values));
+    wishes.push_back(with_values(wishes.back(), overruled(shard, file)));
+  }
+  return wishes;
+}
+
 Result<std::optional<repo::Keep>> retention(const StoredSettings& shard, const MemberFiles& files,
                                             WhichRepo which) {
   const bool settled = shard.values.contains("backup_keep") && shard.values.contains("backup_interval");
@@ -121,11 +130,7 @@ Result<std::optional<repo::Keep>> retention(const StoredSettings& shard, const M
                 "backup_keep and backup_interval",
                 fmt::join(files.silent, " and "));
   }
-  std::vector<Config> wishes;
-  for (const auto& [node, file] : files.known) {
-    wishes.push_back(with_values(with_values({}, file), shard.values));
-    wishes.push_back(with_values(wishes.back(), overruled(shard, file)));
-  }
+  std::vector<Config> wishes = wishes_of(shard, files);
   repo::Keep most(0, {});
   bool keeps_all = false;
   bool keeps_all_log = false;

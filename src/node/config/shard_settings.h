@@ -50,6 +50,9 @@ using SettingChanges = std::map<std::string, std::optional<std::string>>;
 
 enum class WhichRepo : bool { kFirst, kSecond };
 
+// What the shard asks for, and what each edit does that has not reached every file yet.
+[[nodiscard]] std::vector<Config> wishes_of(const StoredSettings& shard, const MemberFiles& files);
+
 // The most that the shard, or an edit that has not reached every file yet, would keep. Nothing for all.
 // Fails if the shard has no such values yet and a member is silent.
 [[nodiscard]] Result<std::optional<repo::Keep>> retention(const StoredSettings& shard,

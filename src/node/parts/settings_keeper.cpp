@@ -12,6 +12,7 @@ namespace {
 
 constexpr Format kCopyFormat{"TLSHSETS", 1};
 constexpr Duration kGap = 2s;
+constexpr Duration kGapBetweenLooks = 1min;
 
 StoredSettings read_copy(const Path& data_dir) {
   const Bytes sealed = read_file(data_dir / data_folder::kShardSettings).value_or(Bytes());
@@ -42,7 +43,12 @@ Result<SettingValues> inherit_schedule(repo::Repository& repository, const Path&
 }
 
 Result<> keep_shard_settings(repo::Repository& repository, const Path& data_dir) {
-  return write_copy(data_dir, TRY(repo::load_settings(repository, {})));
+  const Result<StoredSettings> settings = repo::load_settings(repository, {});
+  if (settings || settings.error().code != ErrorCode::kCorrupt) return write_copy(data_dir, TRY(settings));
+  // Only a primary can mend them, so this must not keep the shard from getting one.
+  report_warning("settings.damaged", "{}; give the shard's settings again with `tideline settings set`",
+                 settings.error().message);
+  return {};
 }
 
 SettingsKeeper::SettingsKeeper(const Config& config)
@@ -94,15 +100,16 @@ SettingsKeeper::Lead::Lead(Links& links, History history)
       history_(std::move(history)),
       task_(start_task("settings", [this](const std::stop_token& stop) { run(stop); })) {}
 
-// Only primaries write the settings, so one look is enough until a file changes. Others report a repository
-// that is away.
+// Only primaries write the settings, so it looks again only for damage, or when a file changes. Others report
+// a repository that is away.
 void SettingsKeeper::Lead::run(const std::stop_token& stop) {
-  for (bool looked = false; !stop.stop_requested(); sleep_for(kGap, stop)) {
+  for (Instant next_look; !stop.stop_requested(); sleep_for(kGap, stop)) {
     const MemberFiles files = exchange(stop);
     const StoredSettings shard = links_.settings.view().shard;
-    if (looked && follow_files(shard, files) == shard) continue;
-    looked = settle(files, {}, stop).has_value();
-    if (looked) exchange(stop);
+    if (now() < next_look && follow_files(shard, files) == shard) continue;
+    if (!settle(files, {}, stop)) continue;
+    next_look = now() + kGapBetweenLooks;
+    exchange(stop);
   }
 }
 
@@ -124,7 +131,9 @@ Result<> SettingsKeeper::Lead::change(const SettingChanges& changes, const std::
 Result<std::optional<repo::Keep>> SettingsKeeper::Lead::retention(WhichRepo which,
                                                                   const std::stop_token& stop) {
   const MemberFiles files = exchange(stop);
-  return tideline::retention(TRY(settle(files, {}, stop)), files, which);
+  std::optional<repo::Keep> keep = TRY(tideline::retention(TRY(settle(files, {}, stop)), files, which));
+  if (keep) keep->other = which == WhichRepo::kFirst ? links_.config.second_repo : links_.config.repo;
+  return keep;
 }
 
 MemberFiles SettingsKeeper::Lead::exchange(const std::stop_token& stop) {
@@ -152,9 +161,15 @@ Result<StoredSettings> SettingsKeeper::Lead::settle(const MemberFiles& files, co
                                                     const std::stop_token& stop) {
   repo::Repository& repository = *links_.repo.repository();
   const StoredSettings copy = links_.settings.view().shard;
-  const StoredSettings stored = TRY(repo::load_settings(repository, stop));
+  const StoredSettings stored = TRY(repo::load_settings_to_mend(repository, stop));
+  const bool is_blank = stored.values.empty() && stored.files.empty();
+  if (is_blank && stored.version > copy.version && changes.empty()) {
+    return fail(ErrorCode::kCorrupt,
+                "the shard's settings are damaged in the repository, and this node has older ones; give them "
+                "again with `tideline settings set`");
+  }
   // A repository that is new or an old copy, or whose settings are damaged, gets the node's.
-  const bool outdated = stored.version < copy.version || (stored.values.empty() && stored.files.empty());
+  const bool outdated = stored.version < copy.version || is_blank;
   StoredSettings next = follow_files(outdated ? copy : stored, files);
   next = follow_files(TRY(with_changes(std::move(next), changes)), files);
   if (next != stored) {

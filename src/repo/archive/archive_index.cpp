@@ -1,6 +1,7 @@
 #include "repo/archive/archive_index.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 #include <set>
 
@@ -17,9 +18,30 @@ constexpr int kChunksNearby = 10'000;
 
 constexpr std::string_view kClaimPrefix = "claim-";
 
+// A rollback uses positions again, so a cut says nothing about timelines that began after it was made.
+struct ExpiryCut {
+  Lsn before;
+  std::uint64_t timeline;
+
+  [[nodiscard]] std::string key() const {
+    return fmt::format("{}/{}", kLogFolder, numbered_name<2>({before.offset(), timeline}));
+  }
+  [[nodiscard]] Lsn place_on(const History& history) const {
+    const auto later = std::ranges::find_if(
+        history.entries(), [&](const History::Entry& entry) { return entry.timeline.number > timeline; });
+    return later == history.entries().end() ? before : std::min(before, later->start);
+  }
+};
+
+std::string bare_cut_key(Lsn before) {
+  return fmt::format("{}/{}", kLogFolder, numbered_name<1>({before.offset()}));
+}
+
 struct LogFolder {
   std::vector<StreamName> streams;  // Newest first.
   std::uint64_t claims = 0;
+  std::vector<ExpiryCut> cuts;
+  std::vector<Lsn> bare_cuts;
 };
 
 Result<LogFolder> list_log(Repository& repository, const std::stop_token& stop) {
@@ -32,6 +54,8 @@ Result<LogFolder> list_log(Repository& repository, const std::stop_token& stop) 
     const auto claim =
         name.starts_with(kClaimPrefix) ? numbers_in<1>(name.substr(kClaimPrefix.size())) : std::nullopt;
     if (claim) found.claims = claim->front();
+    if (const auto cut = numbers_in<2>(name)) found.cuts.push_back({Lsn(cut->front()), cut->back()});
+    if (const auto cut = numbers_in<1>(name)) found.bare_cuts.emplace_back(cut->front());
   }
   return found;
 }
@@ -272,23 +296,44 @@ Result<Lsn> ArchiveIndex::confirmed() {
   return highest;
 }
 
+// Expiry cut at the edge of a chunk that it kept.
+Result<std::uint64_t> ArchiveIndex::timeline_of_cut(Lsn cut) {
+  for (const Stream& stream : streams_) {
+    if (stream.name.first > cut) continue;
+    if (stream.name.first == cut) return stream.name.timeline.number;
+    Stream whole{stream.name, Lsn::max()};
+    const auto chunk = TRY(first_past(whole, Lsn(cut.offset() - 1)));
+    if (chunk && chunk->end == cut) return stream.name.timeline.number;
+  }
+  return std::numeric_limits<std::uint64_t>::max();
+}
+
 Result<Lsn> ArchiveIndex::expired_before() {
+  const LogFolder folder = TRY(list_log(*repository_, stop_));
   Lsn highest;
-  for (const auto& object : TRY(repository_->list(kLogFolder, stop_)).objects) {
-    if (const auto position = numbers_in<1>(object.name)) highest = Lsn(position->front());
+  for (const ExpiryCut& cut : folder.cuts) highest = std::max(highest, cut.place_on(history_));
+  for (const Lsn cut : folder.bare_cuts) {
+    if (cut > highest && std::ranges::count(folder.cuts, cut, &ExpiryCut::before) == 0)
+      highest = std::max(highest, ExpiryCut{cut, TRY(timeline_of_cut(cut))}.place_on(history_));
   }
   return highest;
 }
 
 Result<> ArchiveIndex::record_expiry(Lsn before) {
-  const auto key_of = [](Lsn position) {
-    return fmt::format("{}/{}", kLogFolder, numbered_name<1>({position.offset()}));
-  };
-  const Lsn recorded = TRY(expired_before());
-  if (before <= recorded) return {};
-  TRY(repository_->put(key_of(before), {}, stop_));
-  const Result<> removed = repository_->remove(key_of(recorded), stop_);
-  return removed || lacks_right(removed.error()) ? Result<>() : removed;  // Only the highest counts.
+  if (before <= TRY(expired_before())) return {};
+  const ExpiryCut made{before, history_.newest().number};
+  const LogFolder folder = TRY(list_log(*repository_, stop_));
+  TRY(repository_->put(made.key(), {}, stop_));
+  TRY(repository_->put(bare_cut_key(before), {}, stop_));
+  std::vector<std::string> outdated;
+  for (const Lsn cut : folder.bare_cuts) {
+    if (cut < before) outdated.push_back(bare_cut_key(cut));
+  }
+  for (const ExpiryCut& cut : folder.cuts) {
+    if (cut.before < before && cut.timeline <= made.timeline) outdated.push_back(cut.key());
+  }
+  TRY(repository_->tidy(outdated, stop_));
+  return {};
 }
 
 Result<Lsn> ArchiveIndex::reach(Lsn from, Lsn until) {

@@ -88,7 +88,7 @@ class ArchiveIndex {
   // From here on all streams are indexed.
   [[nodiscard]] Lsn indexed_from() const;
 
-  // Log before here is gone on purpose, if it is gone.
+  // Log of this history before here is gone on purpose, if it is gone.
   [[nodiscard]] Result<Lsn> expired_before();
   [[nodiscard]] Result<> record_expiry(Lsn before);
 
@@ -112,6 +112,8 @@ class ArchiveIndex {
     return chunk.stored_bytes == 0 || chunk.cold || damaged_.contains(chunk.key);
   }
   Result<Gap> gap_between(Lsn from, Lsn to);
+  // For a cut of 0.5.0 or earlier, which names none.
+  Result<std::uint64_t> timeline_of_cut(Lsn cut);
 
   Repository* repository_;
   History history_;

@@ -4,7 +4,8 @@
 //   log/<stream>/<batch's first position>/<start>-<end>-<confirmed>-<latest time>-<flags>
 //   log/<stream>/end-<position>   Confirms the log up to there, when no later chunk has.
 //   log/claim-<number>      The history that the repository belongs to; see claim.h.
-//   log/<position>          Expiry may have taken any log before it.
+//   log/<position>-<timeline>   Expiry may have taken any log before it, but none of a later timeline.
+//   log/<position>          The same for 0.5.0, which knows only this form.
 //
 // A chunk holds whole records, just as the log does. Batches keep listings short.
 #pragma once

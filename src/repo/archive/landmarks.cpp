@@ -1,6 +1,7 @@
 #include "repo/archive/landmarks.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/checksum.h"
 #include "repo/store/names.h"
@@ -50,6 +51,18 @@ void Landmarks::add(std::string_view key, const History& history) {
     clock_steps.insert(std::ranges::upper_bound(clock_steps, position, {}, &ClockStep::start),
                        {position, time_of(first), time_of(second)});
   }
+}
+
+Result<> Landmarks::copy_steps(Repository& from, Repository& to, const History& history,
+                               const std::stop_token& stop) {
+  std::set<std::string> keys;
+  for (const Landmarks all = TRY(read(from, history, stop)); const ClockStep& step : all.clock_steps)
+    keys.insert(step.key(history));
+  if (keys.empty()) return {};
+  for (const Landmarks held = TRY(read(to, history, stop)); const ClockStep& step : held.clock_steps)
+    keys.erase(step.key(history));
+  for (const std::string& key : keys) TRY(to.put(key, {}, stop));
+  return {};
 }
 
 Result<> Landmarks::remove_before(Repository& repository, Lsn position, WallTime time,

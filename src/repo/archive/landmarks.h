@@ -35,6 +35,9 @@ struct Landmarks {
   static Result<Landmarks> read(Repository& repository, const History& history, const std::stop_token& stop);
   // Ignores one that is off that history.
   void add(std::string_view key, const History& history);
+  // Those that a primary saw itself cannot be found again in the log.
+  static Result<> copy_steps(Repository& from, Repository& to, const History& history,
+                             const std::stop_token& stop);
   // `time` is the log's at that position, or zero. A step stays until the log has passed the time that it
   // left.
   static Result<> remove_before(Repository& repository, Lsn position, WallTime time,

@@ -17,7 +17,8 @@ Presence::Presence(std::shared_ptr<Repository> repository, Primary primary)
       second_look_(primary_.seen_before
                        ? std::make_unique<SecondLook>(
                              repository_, primary_.history, *primary_.seen_before,
-                             [this] { return pulse_trouble_.lasting() ? Lsn() : primary_.archived(); })
+                             [this] { return pulse_trouble_.lasting() ? Lsn() : primary_.archived(); },
+                             primary_.oldest_log)
                        : nullptr),
       tally_task_(start_task("tally", [this](const std::stop_token& stop) { keep_tally(stop); })),
       task_(start_task("presence", [this](const std::stop_token& stop) { run(stop); })) {}

@@ -31,6 +31,7 @@ class Presence {
     std::function<void()> settle;
     FolderIdentity place;            // See Pulse.
     std::optional<Lsn> seen_before;  // With `archived`, this gives it a SecondLook.
+    SecondLook::OldestLog oldest_log;
     // Optional. Until it knows, what its predecessors said holds.
     std::function<std::optional<Lsn>()> slots_need;
     std::function<void(Lsn)> slots_are_spared;  // Optional. Hears that need once it is stored.

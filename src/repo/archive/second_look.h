@@ -11,14 +11,16 @@
 namespace tideline::repo {
 
 // For the primary. Archived log may go only once this has made all earlier copies stale, and has then seen
-// that log in the place that is left. It waits for what is missing to be put back, and for as long as it
-// cannot look. Destruction is prompt.
+// that log in the place that is left. It waits for as long as it cannot look, or as some node may put back
+// what is missing. Destruction is prompt.
 class SecondLook {
  public:
+  // A position before which no node has any log. Zero if that is not known.
+  using OldestLog = std::function<Lsn(const std::stop_token&)>;
+
   // `archived` gives how much counts as archived, and the log before `from` has been seen already.
-  // Inspections come at least each minute, and put back all that some restore needs within `patience`.
   SecondLook(std::shared_ptr<Repository> repository, History history, Lsn from, std::function<Lsn()> archived,
-             Duration patience = 3min, Duration longest_look = 30s);
+             OldestLog oldest_log = {}, Duration longest_look = 30s);
 
   [[nodiscard]] Lsn seen() const { return seen_.get(); }
   [[nodiscard]] const Trouble& trouble() const { return trouble_; }
@@ -29,13 +31,13 @@ class SecondLook {
 
  private:
   void run(const std::stop_token& stop);
-  // Makes earlier copies stale. False if the log before `to` has a gap.
-  Result<bool> look(Lsn to, const std::stop_token& stop);
+  // Makes earlier copies stale. Fails if the log before `to` has a gap that a node may fill.
+  Result<> look(Lsn to, const std::stop_token& stop);
 
   const std::shared_ptr<Repository> repository_;
   const History history_;
   const std::function<Lsn()> archived_;
-  const Duration patience_;
+  const OldestLog oldest_log_;
   Duration longest_look_;
   Watermark seen_;
   Trouble trouble_{"looking for archived log"};

@@ -29,6 +29,7 @@ Result<bool> describe(Repository& repository, BackupInfo& info, const std::stop_
   // Leases first: a backup drops them only after it has written its outcome.
   const BackupFolder::Contents contents = TRY(folder.contents());
   if (contents.expired) return false;
+  info.kept_by_hand = contents.kept_by_hand;
   const std::optional<LeaseName>& lease = contents.lease;
   const auto outcome = folder.outcome();
   if (outcome && *outcome && (*outcome)->complete()) {
@@ -38,6 +39,7 @@ Result<bool> describe(Repository& repository, BackupInfo& info, const std::stop_
       return fail(ErrorCode::kCorrupt, "{} is missing from the repository", folder.key(BackupFolder::kPlan));
     }
     info = info_of(info.id, **outcome);
+    info.kept_by_hand = contents.kept_by_hand;
     return true;
   }
 
@@ -95,6 +97,11 @@ Result<BackupInfo> entry_for(Repository& repository, const std::string& id, cons
 }
 
 }  // namespace
+
+Result<> BackupInfo::require_in_place() const {
+  if (!moved_away) return {};
+  return fail(ErrorCode::kCorrupt, "{}/{} {}", kBackupsFolder, id, kInColdStorage);
+}
 
 std::vector<const BackupInfo*> listed_chain(const BackupInfo& backup,
                                             const std::vector<BackupInfo>& backups) {
@@ -168,7 +175,7 @@ Result<std::vector<BackupInfo>> list_backups(Repository& repository, const std::
     return {};
   }));
   std::erase_if(backups, [](const BackupInfo& info) { return info.id.empty(); });
-  if (!backups.empty()) TRY(apply_marks(repository, backups, stop));
+  TRY(apply_marks(repository, backups, stop));
   std::ranges::sort(backups, {}, [](const BackupInfo& info) {
     return std::tuple(!info.start, info.start_timeline, info.start, info.started_at,
                       std::string_view(info.id));

@@ -35,7 +35,10 @@ struct BackupInfo {
   bool kept_by_hand = false;
   bool outlives_log = false;  // It is promised to restore only to its end mark.
   bool may_be_cold = false;   // So is every backup that builds on it.
+  bool moved_away = false;    // Only its marks tell of it; see kept_marks.h.
 
+  // kCorrupt, and says_cold(), if it is moved away.
+  [[nodiscard]] Result<> require_in_place() const;
   [[nodiscard]] bool scheduled() const { return id.contains(kScheduledSuffix); }
   // Whether it is complete, and its end mark is part of that history.
   [[nodiscard]] bool restorable_on(const History& history) const {

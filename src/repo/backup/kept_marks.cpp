@@ -29,12 +29,46 @@ struct MarkName {
   std::string id;
 
   [[nodiscard]] bool is(KeptMark mark) const { return kind == std::to_underlying(mark); }
+  [[nodiscard]] bool outlives_log() const {
+    return is(KeptMark::kOutlivesLog) || is(KeptMark::kWillOutliveLog);
+  }
 };
 
 std::optional<MarkName> parse(std::string_view name) {
   const auto numbers = numbers_in<2>(name.substr(0, kNumbersLength));
   if (!numbers || name.size() <= kNumbersLength) return std::nullopt;
   return MarkName{Lsn(numbers->front()), numbers->back(), std::string(name.substr(kNumbersLength + 1))};
+}
+
+// Of a backup that was complete, and whose folder no longer shows that. Its log and its parents must stay,
+// for when it is fetched back or put right.
+Result<> recall(Repository& repository, const std::string& mark_name, BackupInfo& backup,
+                const std::stop_token& stop) {
+  const Result<Bytes> stored = repository.get(fmt::format("{}/{}", kKeptFolder, mark_name), stop);
+  const Result<Outcome> manifest = stored ? Outcome::decode(*stored) : fail(stored.error());
+  if (!manifest && !is_about_contents(manifest.error())) return fail(manifest.error());
+  if (!manifest) {
+    if (!std::exchange(backup.damaged, true)) backup.failure = manifest.error().message;
+    return {};
+  }
+  BackupInfo told = info_of(backup.id, *manifest);
+  told.kept_by_hand = backup.kept_by_hand;
+  told.outlives_log = backup.outlives_log;
+  told.moved_away = !backup.damaged;
+  if (backup.damaged && !says_cold(backup.failure)) {
+    told.state = BackupState::kFailed;
+    told.damaged = true;
+    told.failure = backup.failure;
+  }
+  backup = std::move(told);
+  return {};
+}
+
+// Expiry takes the mark before the last of the folder.
+Result<bool> has_expired(Repository& repository, const std::string& id, const std::string& mark_name,
+                         const std::stop_token& stop) {
+  return TRY(BackupFolder(repository, id, stop).contents()).expired ||
+         std::ranges::count(TRY(mark_names(repository, stop)), mark_name) == 0;
 }
 
 }  // namespace
@@ -47,8 +81,19 @@ std::string key_of(KeptMark mark, const BackupInfo& backup) {
 
 Result<> store_mark(Repository& repository, KeptMark mark, const BackupInfo& backup,
                     const std::stop_token& stop) {
-  const Result<> stored = repository.put(key_of(mark, backup), manifest_for(backup).encode(), stop);
-  return !stored && stored.error().code == ErrorCode::kExists ? Result<>() : stored;
+  Result<> stored = repository.put(key_of(mark, backup), manifest_for(backup).encode(), stop);
+  if (!stored && stored.error().code != ErrorCode::kExists) return stored;
+  if (mark != KeptMark::kByHand || backup.moved_away) return {};
+  const BackupFolder folder(repository, backup.id, stop);
+  if (TRY(folder.contents()).kept_by_hand) return {};
+  return repository.put(folder.key(BackupFolder::kKept), {}, stop);
+}
+
+Result<> remove_mark(Repository& repository, KeptMark mark, const BackupInfo& backup,
+                     const std::stop_token& stop) {
+  if (mark == KeptMark::kByHand)
+    TRY(repository.remove(BackupFolder(repository, backup.id, stop).key(BackupFolder::kKept), stop));
+  return repository.remove(key_of(mark, backup), stop);
 }
 
 Result<std::vector<std::string>> mark_names(Repository& repository, const std::stop_token& stop) {
@@ -63,8 +108,7 @@ std::vector<std::string> spent_marks(const std::vector<std::string>& names,
   std::vector<std::string> keys;
   for (const std::string& name : names) {
     const std::optional<MarkName> mark = parse(name);
-    if (mark && mark->is(KeptMark::kOutlivesLog) &&
-        std::ranges::count(backups, mark->id, &BackupInfo::id) == 0)
+    if (mark && mark->outlives_log() && std::ranges::count(backups, mark->id, &BackupInfo::id) == 0)
       keys.push_back(fmt::format("{}/{}", kKeptFolder, name));
   }
   return keys;
@@ -74,30 +118,27 @@ Result<> apply_marks(Repository& repository, std::vector<BackupInfo>& backups, c
   for (const std::string& name : TRY(mark_names(repository, stop))) {
     const std::optional<MarkName> mark = parse(name);
     if (!mark) continue;
-    const auto backup = std::ranges::find(backups, mark->id, &BackupInfo::id);
-    // An id can come again.
-    if (backup == backups.end() || backup->start.value_or(mark->start) != mark->start) continue;
-    if (backup->damaged && !backup->refusal) {
-      // Its log and its parents must stay, for when it is fetched back or put right.
-      const Result<Bytes> stored = repository.get(fmt::format("{}/{}", kKeptFolder, name), stop);
-      const Result<Outcome> manifest = stored ? Outcome::decode(*stored) : fail(stored.error());
-      if (!manifest && !is_about_contents(manifest.error())) return fail(manifest.error());
-      if (manifest) {
-        BackupInfo told = info_of(backup->id, *manifest);
-        told.kept_by_hand = backup->kept_by_hand;
-        told.outlives_log = backup->outlives_log;
-        if (!says_cold(backup->failure)) {
-          told.state = BackupState::kFailed;
-          told.damaged = true;
-          told.failure = backup->failure;
-        }
-        *backup = std::move(told);
-      }
+    const bool was_complete = mark->is(KeptMark::kByHand) || mark->is(KeptMark::kOutlivesLog);
+    auto backup = std::ranges::find(backups, mark->id, &BackupInfo::id);
+    if (backup == backups.end()) {
+      if (!was_complete || TRY(has_expired(repository, mark->id, name, stop))) continue;
+      backup = backups.insert(backup, {.id = mark->id, .start = mark->start});
     }
+    // An id can come again.
+    if (backup->start.value_or(mark->start) != mark->start || backup->state == BackupState::kRunning)
+      continue;
+    const bool is_unknown = backup->damaged ? !backup->refusal : !backup->ended_at;
+    if (was_complete && is_unknown) TRY(recall(repository, name, *backup, stop));
     backup->kept_by_hand |= mark->is(KeptMark::kByHand);
-    backup->outlives_log |= mark->is(KeptMark::kOutlivesLog);
+    backup->outlives_log |= mark->outlives_log();
   }
-  for (BackupInfo& backup : backups) backup.may_be_cold = backup.outlives_log;
+  for (BackupInfo& backup : backups) {
+    backup.may_be_cold = backup.outlives_log;
+    if (!backup.moved_away || backup.outlives_log) continue;
+    backup.state = BackupState::kFailed;
+    backup.damaged = true;
+    backup.failure = fmt::format("{}/{} is missing from the repository", kBackupsFolder, backup.id);
+  }
   for (const BackupInfo& backup : backups) {
     if (backup.outlives_log || backup.state != BackupState::kComplete) continue;
     for (const BackupInfo* link : listed_chain(backup, backups))

@@ -1,6 +1,7 @@
 // What is said about a backup that is kept for long, in kept/<its start>-<kind>-<its id>.
 //
-// Each mark holds a copy of the manifest. It lies outside backups/, which may go into cold storage.
+// Each mark holds a copy of the manifest. It lies outside backups/, which may go into cold storage. So a
+// backup with a mark stays listed while its folder is away.
 #pragma once
 
 #include "repo/backup/backup_list.h"
@@ -8,14 +9,17 @@
 namespace tideline::repo {
 
 enum class KeptMark : std::uint8_t {
-  kByHand = 1,
+  kByHand = 1,  // The backup's own folder says so too, so that no single loss releases it.
   kOutlivesLog = 2,
+  kWillOutliveLog = 3,  // The same for a copy that is on its way, and so not listed yet.
 };
 
 [[nodiscard]] std::string key_of(KeptMark mark, const BackupInfo& backup);
 // For a backup that lists as complete. It may be repeated.
 [[nodiscard]] Result<> store_mark(Repository& repository, KeptMark mark, const BackupInfo& backup,
                                   const std::stop_token& stop);
+[[nodiscard]] Result<> remove_mark(Repository& repository, KeptMark mark, const BackupInfo& backup,
+                                   const std::stop_token& stop);
 // For list_backups().
 [[nodiscard]] Result<> apply_marks(Repository& repository, std::vector<BackupInfo>& backups,
                                    const std::stop_token& stop);

@@ -155,6 +155,7 @@ Result<BackupFolder::Contents> BackupFolder::contents() const {
     contents.has_plan |= object.name == kPlan;
     contents.has_piece_list |= object.name.starts_with(kPieceListPrefix);
     contents.has_outcome |= object.name == kOutcome;
+    contents.kept_by_hand |= object.name == kKept;
     contents.expired |= object.name == kExpired;
   }
   contents.expired &= !contents.has_plan;
@@ -217,7 +218,8 @@ bool BackupFolder::names_own_object(std::string_view key) {
   if (parts.size() > 3) return parts.size() == 4 && parts[2] == kPages && numbers_in<3>(name);
   if (name.starts_with(kPieceListPrefix))
     return numbers_in<1>(name.substr(kPieceListPrefix.size())).has_value();
-  return name == kPlan || name == kOutcome || name == kExpired || name == kExact || LeaseName::parse(name);
+  return name == kPlan || name == kOutcome || name == kExpired || name == kExact || name == kKept ||
+         LeaseName::parse(name);
 }
 
 Result<std::vector<Listing::Object>> BackupFolder::own_objects() const {

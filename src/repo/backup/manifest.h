@@ -108,6 +108,7 @@ class BackupFolder {
   static constexpr const char* kExpired = "expired";
   static constexpr const char* kPages = "pages";
   static constexpr const char* kExact = "exact";
+  static constexpr const char* kKept = "kept";
 
   struct Contents {
     std::optional<LeaseName> lease;  // The latest.
@@ -116,6 +117,7 @@ class BackupFolder {
     bool has_plan = false;
     bool has_piece_list = false;
     bool has_outcome = false;
+    bool kept_by_hand = false;
     // The mark alone is not enough: it also reaches a copy of the repository that is sent no removals.
     bool expired = false;
   };

@@ -1,5 +1,7 @@
 #include "repo/restore/pin.h"
 
+#include <algorithm>
+
 #include "repo/store/names.h"
 
 namespace tideline::repo {
@@ -24,15 +26,7 @@ Result<std::vector<Pin>> stored_pins(Repository& repository, const std::stop_tok
   return pins;
 }
 
-}  // namespace
-
-bool Pin::is_for_other() const { return id >= kFirstIdForOther && id < kFirstIdForOther + kIdsForOther; }
-
-bool Pin::is_for(const std::string& other_url) const {
-  return is_for_other() && holder == holder_for(other_url);
-}
-
-Result<std::vector<Pin>> named_pins(Repository& repository, const std::stop_token& stop) {
+Result<std::vector<Pin>> current_pins(Repository& repository, const std::stop_token& stop) {
   std::vector<Pin> pins = TRY(stored_pins(repository, stop));
   std::uint64_t last = 0;
   for (const Pin& pin : pins) {
@@ -42,8 +36,7 @@ Result<std::vector<Pin>> named_pins(Repository& repository, const std::stop_toke
   return pins;
 }
 
-Result<> move_pin_for_other(Repository& repository, Lsn from, const std::string& other_url,
-                            const std::stop_token& stop) {
+Result<> move_pin(Repository& repository, Lsn from, std::string_view holder, const std::stop_token& stop) {
   Pin moved{kFirstIdForOther, from};
   std::vector<std::string> former;
   for (const Pin& pin : TRY(stored_pins(repository, stop))) {
@@ -52,15 +45,34 @@ Result<> move_pin_for_other(Repository& repository, Lsn from, const std::string&
     former.push_back(key_of(pin));
   }
   Bytes contents;
-  Encoder(contents).put(wall_now()).put_raw(holder_for(other_url));
+  Encoder(contents).put(wall_now()).put_raw(holder);
   TRY(repository.put(key_of(moved), contents, stop));
   TRY(repository.tidy(former, stop));
   return {};
 }
 
+}  // namespace
+
+bool Pin::is_for_other() const { return id >= kFirstIdForOther && id < kFirstIdForOther + kIdsForOther; }
+
+bool Pin::is_for(const std::string& other_url) const {
+  return is_for_other() && holder == holder_for(other_url);
+}
+
+Result<std::vector<Pin>> named_pins(Repository& repository, const std::stop_token& stop) {
+  std::vector<Pin> pins = TRY(current_pins(repository, stop));
+  std::erase_if(pins, std::mem_fn(&Pin::is_released));
+  return pins;
+}
+
+Result<> move_pin_for_other(Repository& repository, Lsn from, const std::string& other_url,
+                            const std::stop_token& stop) {
+  return move_pin(repository, from, holder_for(other_url), stop);
+}
+
 Result<std::optional<Pin>> pin_for_other(Repository& repository, const std::string& other_url,
                                          const std::stop_token& stop) {
-  for (Pin& pin : TRY(list_pins(repository, stop))) {
+  for (Pin& pin : TRY(pins_and_releases(repository, stop))) {
     if (pin.is_for(other_url)) return std::move(pin);
   }
   return std::nullopt;
@@ -86,16 +98,40 @@ Result<> place_pin(Repository& repository, const PastMoment& moment, std::uint64
 }
 
 Result<bool> release_pin(Repository& repository, std::uint64_t id, const std::stop_token& stop) {
-  std::vector<std::string> keys;
-  for (const Pin& pin : TRY(stored_pins(repository, stop))) {
-    if (pin.id == id || (pin.is_for_other() && Pin{id}.is_for_other())) keys.push_back(key_of(pin));
+  const auto is_meant = [&](const Pin& pin) {
+    return pin.id == id || (pin.is_for_other() && Pin{id}.is_for_other());
+  };
+  const auto remove = [&]() -> Result<> {
+    for (const Pin& pin : TRY(stored_pins(repository, stop))) {
+      if (is_meant(pin)) TRY(repository.remove(key_of(pin), stop));
+    }
+    return {};
+  };
+  const std::vector<Pin> pins = TRY(list_pins(repository, stop));
+  const auto pin = std::ranges::find_if(pins, is_meant);
+  if (pin == pins.end()) return false;
+  if (!pin->is_for_other()) {
+    TRY(remove());
+    return true;
   }
-  if (!keys.empty()) TRY(repository.remove_all(keys, stop));
-  return !keys.empty();
+  TRY(repository.prepare(stop));
+  Result<> noted = move_pin(repository, Lsn::max(), pin->holder, stop);
+  if (!noted && noted.error().code == ErrorCode::kDiskFull) {
+    TRY(remove());  // This is the remedy for a full repository.
+    noted = move_pin(repository, Lsn::max(), pin->holder, stop);
+  }
+  if (!noted && noted.error().code != ErrorCode::kDiskFull) return fail(noted.error());
+  return true;
 }
 
 Result<std::vector<Pin>> list_pins(Repository& repository, const std::stop_token& stop) {
-  std::vector<Pin> pins = TRY(named_pins(repository, stop));
+  std::vector<Pin> pins = TRY(pins_and_releases(repository, stop));
+  std::erase_if(pins, std::mem_fn(&Pin::is_released));
+  return pins;
+}
+
+Result<std::vector<Pin>> pins_and_releases(Repository& repository, const std::stop_token& stop) {
+  std::vector<Pin> pins = TRY(current_pins(repository, stop));
   for (Pin& pin : pins) {
     const Result<Bytes> contents = repository.get(key_of(pin), stop);
     if (!contents && is_about_contents(contents.error())) continue;

@@ -16,6 +16,8 @@ struct Pin {
   // Whether it stands for what the shard's other repository lacks.
   [[nodiscard]] bool is_for_other() const;
   [[nodiscard]] bool is_for(const std::string& other_url) const;
+  // The pin for the other repository stays when it is released, to show that there is such a repository.
+  [[nodiscard]] bool is_released() const { return from == Lsn::max(); }
   // As an operator gives it.
   [[nodiscard]] std::string name() const { return fmt::format("{:016x}", id); }
   [[nodiscard]] std::string describe() const;
@@ -28,7 +30,7 @@ struct Pin {
 // key which may not delete can move it too.
 [[nodiscard]] Result<> move_pin_for_other(Repository& repository, Lsn from, const std::string& other_url,
                                           const std::stop_token& stop);
-// Nothing unless it was placed for that URL.
+// Nothing unless it was placed for that URL. It may be released.
 [[nodiscard]] Result<std::optional<Pin>> pin_for_other(Repository& repository, const std::string& other_url,
                                                        const std::stop_token& stop);
 // False if there was none.
@@ -36,5 +38,6 @@ struct Pin {
 // The first gives only what their names say.
 [[nodiscard]] Result<std::vector<Pin>> named_pins(Repository& repository, const std::stop_token& stop);
 [[nodiscard]] Result<std::vector<Pin>> list_pins(Repository& repository, const std::stop_token& stop);
+[[nodiscard]] Result<std::vector<Pin>> pins_and_releases(Repository& repository, const std::stop_token& stop);
 
 }  // namespace tideline::repo

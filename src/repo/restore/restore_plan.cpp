@@ -188,6 +188,7 @@ class Planner {
     if (backup == backups_.end() || backup->state != BackupState::kComplete) {
       return fail(ErrorCode::kNotFound, "there is no complete backup {}; see `backup list`", target_.backup);
     }
+    for (const BackupInfo* link : listed_chain(*backup, backups_)) TRY(link->require_in_place());
     if (!usable(*backup)) {
       return fail(ErrorCode::kInvalid, "backup {} lies on an abandoned timeline; add --timeline {}",
                   backup->id, backup->timeline.number);

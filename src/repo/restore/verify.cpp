@@ -5,11 +5,13 @@
 
 #include "repo/archive/archive_index.h"
 #include "repo/backup/manifest.h"
+#include "repo/backup/own_objects.h"
 #include "repo/restore/end_witnesses.h"
 #include "repo/restore/incremental_check.h"
 #include "repo/restore/reader_lease.h"
 #include "repo/restore/run_check.h"
 #include "repo/runs/run.h"
+#include "repo/store/stored_settings.h"
 #include "runtime/fault.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
@@ -67,6 +69,7 @@ class Verifier {
     TRY(fault_point("verify.after_objects"));
     begin({.kind = Check::Kind::kStructure, .whole = request_.target.timeline.number == 0});
     TRY(note(check_structure()));
+    TRY(note(load_settings(*repository_, stop_)));
     TRY(note(check_runs_have_parts(*repository_, stop_)));
     if (!request_.scheduled && report_.problems.empty()) {
       begin({.kind = Check::Kind::kIncrementals, .whole = request_.target.timeline.number == 0});
@@ -209,12 +212,8 @@ class Verifier {
     for (const BackupInfo& backup : backups) {
       if (backup.damaged) TRY(note(Result<>(fail(ErrorCode::kCorrupt, "{}", backup.failure))));
       if (backup.state != BackupState::kComplete) continue;
-      TRY(note(unless_cold(backup, check_backup(backup))));
-      if (!backup.restorable_on(archive.history())) continue;
-      if (backup.outlives_log) {
-        TRY(note(unless_cold(backup, archive.require(replay_start_of(backup, backups), backup.end))));
-        continue;
-      }
+      TRY(note(unless_cold(backup, check_backup(backup, backups, archive.history()))));
+      if (backup.outlives_log || !backup.restorable_on(archive.history())) continue;
       from = std::min(from, backup.start.value_or(Lsn()));
       to = std::max(to, backup.end);
     }
@@ -248,16 +247,14 @@ class Verifier {
     });
   }
 
-  Result<> check_backup(const BackupInfo& backup) {
+  Result<> check_backup(const BackupInfo& backup, const std::vector<BackupInfo>& backups,
+                        const History& history) {
     const BackupFolder folder(*repository_, backup.id, stop_);
-    const auto checked = [&]() -> Result<> {
-      TRY(folder.whole_manifest());
-      if (!backup.parent.empty()) TRY(BackupFolder(*repository_, backup.parent, stop_).manifest());
-      return {};
-    }();
+    const auto checked = require_own_objects(*repository_, backup, backups, history, stop_);
     if (checked) return {};
+    if (backup.moved_away) return fail(checked.error());
     const BackupFolder::Contents left = TRY(folder.contents());
-    return left.expired || (!left.has_plan && !left.has_outcome) ? Result<>() : checked;
+    return left.expired || (!left.has_plan && !left.has_outcome) ? Result<>() : fail(checked.error());
   }
 
   // No restore reads one that is not exact.

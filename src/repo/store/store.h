@@ -81,7 +81,8 @@ enum class Removal : std::uint8_t {
 };
 
 // Keys are paths such as "a/b/c"; the top folder is "". Thread-safe, and every call gives kStopped
-// promptly on `stop`. A put that failed or was stopped may still take effect, but only whole.
+// promptly on `stop`, and kUnavailable if the place stays silent. A put that failed or was stopped may still
+// take effect, but only whole.
 class Store {
  public:
   static Result<std::unique_ptr<Store>> open(const RepositoryOptions& options);
@@ -129,6 +130,8 @@ class Store {
   [[nodiscard]] virtual Result<std::uint64_t> free_bytes(const std::stop_token& /*stop*/) {
     return UINT64_MAX;
   }
+  // Whether a call was given up for lack of an answer, and none has ended since.
+  [[nodiscard]] virtual bool hangs() const { return false; }
   virtual void use_credentials(const S3Options& /*options*/) {}
   // Clears away what uploads that began before `before` and never finished have left behind.
   [[nodiscard]] virtual Result<> sweep(WallTime before, const std::stop_token& stop) = 0;

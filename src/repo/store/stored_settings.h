@@ -20,8 +20,11 @@ struct StoredSettings {
   bool operator==(const StoredSettings&) const = default;
 };
 
-// The newest. Version 0 if there is none, and only its version if it is damaged.
+// The newest. Version 0 if there is none, and kCorrupt if it is damaged.
 [[nodiscard]] Result<StoredSettings> load_settings(Repository& repository, const std::stop_token& stop);
+// For the primary, which has a copy. Of one that is damaged it gives only the version.
+[[nodiscard]] Result<StoredSettings> load_settings_to_mend(Repository& repository,
+                                                           const std::stop_token& stop);
 // kExists if another has stored that version.
 [[nodiscard]] Result<> store_settings(Repository& repository, const StoredSettings& settings,
                                       const std::stop_token& stop);

@@ -34,18 +34,25 @@ bool lacks_room(const Result<T>& outcome) {
   return !outcome && outcome.error().code == ErrorCode::kDiskFull;
 }
 
-// The pin for the other repository rests at a backup's start. If a rollback has since abandoned that backup,
-// the other repository may lack all that followed the last one before it.
+// The pin for the other repository names a backup by its start. If a rollback has since abandoned that
+// backup, the other repository may lack all that followed the last one before it. If there is no such backup,
+// nothing says in which history the position lies.
 Lsn place_on(const History& history, const Pin& pin, const std::vector<BackupInfo>& backups) {
-  const auto abandoned = std::ranges::find_if(backups, [&](const BackupInfo& backup) {
-    return backup.start == pin.from && backup.abandoned_by(history);
-  });
-  if (!pin.is_for_other() || abandoned == backups.end()) return pin.from;
+  if (!pin.is_for_other() || pin.is_released()) return pin.from;
   Lsn place;
-  for (const BackupInfo& backup : std::ranges::subrange(backups.begin(), abandoned)) {
-    if (backup.restorable_on(history)) place = std::min(backup.start.value_or(Lsn()), pin.from);
+  bool is_on_history = false;
+  for (const BackupInfo& backup : backups) {
+    if (backup.start == pin.from && backup.abandoned_by(history)) return place;
+    if (!backup.restorable_on(history)) continue;
+    place = std::min(*backup.start, pin.from);
+    is_on_history |= backup.start == pin.from;
   }
-  return place;
+  return is_on_history ? pin.from : Lsn();
+}
+
+bool is_for_a_former_other(const Pin& pin, const Keep& keep) {
+  if (!keep.other || !pin.is_for_other() || pin.is_for(*keep.other)) return false;
+  return !pin.is_released() || !keep.other->empty();
 }
 
 class Expirer {
@@ -85,9 +92,9 @@ class Expirer {
     TRY(fault_point("expire.before_log"));
     TRY(remove_log());
     TRY(fault_point("expire.after_log"));
-    for (const std::string& id : doomed) TRY(remove_backup(id));
     // A backup that is on its way from the other repository may have its mark already.
     if (held_ == Lsn::max()) TRY(remove_all(spent_marks(marks, expiry_.kept)));
+    for (const std::string& id : doomed) TRY(remove_backup(id));
     if (!unmarked_.empty()) TRY(mark_those_that_outlive_log());
     TRY(grace_.tidy());
     if (unrecorded_cut_) {
@@ -110,7 +117,7 @@ class Expirer {
  private:
   // A backup that has lost an object must not push out one that is whole.
   Result<bool> counts(const BackupInfo& backup, ArchiveIndex& archive, const KnownDamage& damage) {
-    if (!backup.restorable_on(archive.history())) return false;
+    if (!backup.restorable_on(archive.history()) || backup.moved_away) return false;
     const auto whole = [&]() -> Result<> {
       const std::vector<BackupLink> chain = TRY(trusted_chain(repository_, backup.id, stop_));
       TRY(damage.spares(chain));
@@ -220,7 +227,8 @@ class Expirer {
       for (const BackupInfo* link : listed_chain(backup, backups)) ids.insert(link->id);
     };
     for (const BackupInfo& backup : backups) {
-      if (backup.kept_by_hand) add(backup);
+      // Without its manifest, nothing says of which month it is.
+      if (backup.kept_by_hand || (backup.outlives_log && backup.damaged && !backup.ended_at)) add(backup);
     }
     for (const auto& [month, candidates] : last_months(backups, months)) {
       std::size_t sound = 0;
@@ -228,6 +236,10 @@ class Expirer {
              !TRY(counts(*candidates[sound], archive, damage)))
         ++sound;
       add(*candidates[sound < candidates.size() ? sound : 0]);
+      // One that is moved away, or on its way back, may as well be lost. So it stays beside the sound one.
+      for (const BackupInfo* passed_over : candidates | std::views::take(sound)) {
+        if (passed_over->outlives_log) add(*passed_over);
+      }
     }
     return ids;
   }
@@ -256,8 +268,9 @@ class Expirer {
     const BackupInfo* with_log = keep.log ? TRY(first_with_log(earlier, keep, archive, damage)) : oldest_kept;
     if (oldest_kept != nullptr) oldest_kept = with_log == nullptr ? nullptr : std::min(oldest_kept, with_log);
     held_ = TRY(held_by_readers(repository_, !dry_run_, stop_)).value_or(Lsn::max());
-    std::vector<Pin> pins = TRY(named_pins(repository_, stop_));
-    for (Pin& pin : pins) pin.from = place_on(archive.history(), pin, earlier);
+    std::vector<Pin> pins = TRY(pins_and_releases(repository_, stop_));
+    for (Pin& pin : pins)
+      pin.from = is_for_a_former_other(pin, keep) ? Lsn() : place_on(archive.history(), pin, earlier);
     Lsn spared_from = held_;
     for (const Pin& pin : pins) spared_from = std::min(spared_from, pin.from);
     std::set<std::string> outdated;
@@ -312,6 +325,10 @@ class Expirer {
     if (with_log != nullptr && archive.history().entries().size() > 1 && TRY(archive.covering(Lsn())) &&
         TRY(has_grace(Grace::kFirstLog, "the first log")))
       expiry_.log_kept_from = Lsn();
+    for (const BackupInfo& backup : expiry_.kept) {
+      if ((backup.kept_by_hand || backup.outlives_log) && backup.end == Lsn())
+        spare_log(backup.start.value_or(Lsn()), fmt::format("backup {}, whose mark is damaged,", backup.id));
+    }
     for (BackupInfo& backup : expiry_.kept) {
       if (backup.end == Lsn() || replay_start_of(backup, backups) >= expiry_.log_kept_from) continue;
       own_logs_.push_back({replay_start_of(backup, backups), backup.end});
@@ -357,6 +374,9 @@ class Expirer {
         return fail(ErrorCode::kConflict, "backup {} has just been kept by hand; try again", id);
       }
       TRY(repository_.remove(key(id, BackupFolder::kPlan), stop_));
+      // Or it would pass for one that was moved away.
+      if (backup != expiry_.removed.end() && backup->outlives_log)
+        TRY(remove_mark(repository_, KeptMark::kOutlivesLog, *backup, stop_));
     }
     return {};
   }

@@ -37,6 +37,10 @@ struct Keep {
     std::size_t backups = 1;
   };
   std::optional<Log> log;
+
+  // The URL of the shard's other repository, if the caller knows; empty for none. A pin for any other then
+  // holds everything, since nothing shows that what it has passed exists elsewhere.
+  std::optional<std::string> other;
 };
 
 // Keeps the newest complete backups, the running ones, those that they build on, and all the log that any

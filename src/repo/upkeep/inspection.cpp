@@ -4,7 +4,7 @@
 #include <ranges>
 #include <set>
 
-#include "repo/backup/manifest.h"
+#include "repo/backup/own_objects.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 
@@ -73,6 +73,11 @@ std::optional<std::string> Inspection::why_broken(const BackupInfo& backup) cons
   const auto gap = std::ranges::find_if(losses.gaps, in_the_way);
   if (gap == losses.gaps.end() || !backup.restorable_on(overview.history)) return std::nullopt;
   return gap->describe();
+}
+
+bool Inspection::is_cold(const BackupInfo& backup) const {
+  return std::ranges::any_of(listed_chain(backup, overview.backups),
+                             [&](const BackupInfo* link) { return cold.contains(link->id); });
 }
 
 std::vector<Inspection::Range> Inspection::restorable() const {
@@ -302,13 +307,10 @@ Result<> Inspector::check_backup(Repository& repository, const std::string& id, 
   const auto checked = [&]() -> Result<> {
     if (const auto key = damaged_in_backup(damaged_objects(found_.findings), id))
       return fail(ErrorCode::kCorrupt, "{} is damaged", *key);
-    const BackupPlan plan = TRY(BackupFolder(repository, id, stop).whole_manifest()).plan;
+    const BackupPlan plan =
+        TRY(require_own_objects(repository, backup, backups, found_.overview.history, stop));
     credit_ -= static_cast<std::int64_t>(plan.slice_count()) / kNamesInListing;
-    if (!plan.parent.empty() && !found_.losses.backups.contains(plan.parent))
-      TRY(BackupFolder(repository, plan.parent, stop).manifest());
-    if (!backup.outlives_log || !backup.restorable_on(found_.overview.history)) return {};
-    return TRY(ArchiveIndex::open(repository, found_.overview.history, stop))
-        .require(replay_start_of(backup, backups), backup.end);
+    return {};
   }();
   --credit_;
   if (!checked && !is_about_contents(checked.error())) return checked;

@@ -57,6 +57,8 @@ struct Inspection {
       const Range& range) const;
   // Why a complete backup would not restore even to its end mark, as far as is known.
   [[nodiscard]] std::optional<std::string> why_broken(const BackupInfo& backup) const;
+  // Whether it, or one that it builds on, must be fetched back first.
+  [[nodiscard]] bool is_cold(const BackupInfo& backup) const;
   // The positions that no known loss keeps a restore from, in order.
   [[nodiscard]] std::vector<Range> restorable() const;
   // Those of them for which every object has been seen.

@@ -22,11 +22,12 @@ Result<BackupInfo> keep_backup(Repository& repository, const std::string& id, co
   for (const BackupInfo* link : listed_chain(*backup, backups)) {
     const BackupFolder folder(repository, link->id, stop);
     if (!TRY(repository.store().has(folder.key(BackupFolder::kExpired), stop)) &&
-        TRY(folder.contents()).has_plan)
+        (link->moved_away || TRY(folder.contents()).has_plan))
       continue;
+    if (!backup->kept_by_hand) TRY(remove_mark(repository, KeptMark::kByHand, *backup, stop));
     return fail(ErrorCode::kConflict,
                 "an expiry has begun to remove backup {}. If `backup list` still shows {} once that has "
-                "ended, it is kept",
+                "ended, try again",
                 link->id, id);
   }
   return *backup;
@@ -37,7 +38,7 @@ Result<> release_backup(Repository& repository, const std::string& id, const std
   TRY(repository.connect_to_write(stop));
   for (const BackupInfo& backup : TRY(list_backups(repository, stop))) {
     if (backup.id == id && backup.kept_by_hand)
-      return repository.remove(key_of(KeptMark::kByHand, backup), stop);
+      return remove_mark(repository, KeptMark::kByHand, backup, stop);
   }
   return fail(ErrorCode::kNotFound, "no backup {} is kept by hand in {}; see `backup list`", id,
               repository.url());

@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "repo/archive/claim.h"
+#include "repo/archive/landmarks.h"
 #include "repo/archive/refill.h"
 #include "repo/backup/kept_marks.h"
 #include "repo/restore/pin.h"
@@ -33,18 +34,23 @@ class Round {
   // Whether nothing is left to wait for.
   Result<bool> run() {
     TRY(look());
+    TRY(Landmarks::copy_steps(source_, *target_, history_, stop_));
     if (end_ == Lsn()) return false;
+    TRY(copy_marks());
     const std::optional<Pin> pin = TRY(pin_for_other(source_, target_->url(), stop_));
     // The target has had its chance at every backup before here. That must outlast a round that is cut short.
     const Lsn passed = pin ? std::min(pin->from, newest_shared_start()) : Lsn();
-    if (!pin || pin->from != passed) TRY(move_pin_for_other(source_, passed, target_->url(), stop_));
+    const bool is_released = pin && pin->is_released();
+    if (!is_released && (!pin || pin->from != passed))
+      TRY(move_pin_for_other(source_, passed, target_->url(), stop_));
     const Lsn from = std::max(floor_, passed);
 
     std::vector<const BackupInfo*> lacking;
     const std::set<std::string> old = old_ones_to_keep(passed);
+    basis_ = lacking_basis();
     for (const BackupInfo& backup : backups_) {
       const bool wanted = backup.restorable_on(history_)
-                              ? is_due(backup, from) || old.contains(backup.id)
+                              ? is_due(backup, from) || old.contains(backup.id) || &backup == basis_
                               : backup.kept_by_hand && backup.abandoned_by(history_);
       if (wanted && twin_of(backup) == nullptr) lacking.push_back(&backup);
     }
@@ -66,7 +72,6 @@ class Round {
         needed = std::min(needed, *backup->start);
       tell(lacking);
     }
-    if (options_.months) TRY(copy_marks());
 
     // Expiry cuts only at a backup's start, so the pin need not move more often.
     Lsn reached;
@@ -75,7 +80,8 @@ class Round {
       if (!backup.ended_at) needed = std::min(needed, *backup.start);
       if (backup.restorable_on(history_) && backup.end <= end_) reached = std::max(reached, *backup.start);
     }
-    if (const Lsn place = std::min(needed, reached); place != passed)
+    // One that was released comes back only once the target has caught up.
+    if (const Lsn place = std::min(needed, reached); is_released ? needed == Lsn::max() : place != passed)
       TRY(move_pin_for_other(source_, place, target_->url(), stop_));
     // One that is just starting has no position yet.
     const auto has_ended = [](const BackupInfo& backup) { return backup.ended_at.has_value(); };
@@ -124,7 +130,18 @@ class Round {
     return twin == held_.end() ? nullptr : &*twin;
   }
 
-  // After a rollback, the pin's position may be of another history.
+  // A rollback can abandon every backup that the target has. Its log then leads on from none, until it gets
+  // this one with the log in between.
+  [[nodiscard]] const BackupInfo* lacking_basis() const {
+    const auto has_its_log = [&](const BackupInfo& backup) {
+      return backup.restorable_on(history_) && !backup.outlives_log;
+    };
+    if (!options_.months || std::ranges::any_of(held_, has_its_log)) return nullptr;
+    const auto newest = std::ranges::find_if(backups_.rbegin(), backups_.rend(), has_its_log);
+    return newest == backups_.rend() ? nullptr : &*newest;
+  }
+
+  // After a rollback, the pin's position may be of another history. Or the target may be an old copy.
   [[nodiscard]] Lsn newest_shared_start() const {
     Lsn start;
     for (const BackupInfo& backup : backups_) {
@@ -192,12 +209,14 @@ class Round {
     for (const BackupInfo* link : std::views::reverse(chain)) {
       if (twin_of(*link) == nullptr) TRY(copy_one(*link));
     }
-    return {};
+    return copy_marks();
   }
 
   Result<> copy_one(const BackupInfo& backup) {
+    TRY(backup.require_in_place());
     const auto namesake = std::ranges::find(held_, backup.id, &BackupInfo::id);
-    if (namesake != held_.end() && (namesake->state == BackupState::kComplete || namesake->damaged)) {
+    if (namesake != held_.end() && !namesake->moved_away &&
+        (namesake->state == BackupState::kComplete || namesake->damaged)) {
       return fail(ErrorCode::kExists, "{} holds {} backup of that name", target_->url(),
                   namesake->damaged ? "a damaged" : "another");
     }
@@ -205,17 +224,20 @@ class Round {
     const Lsn start = replay_start_of(backup, backups_);
     const Lsn before(std::max<std::uint64_t>(start.offset(), 1) - 1);
     TRY(open_logs(TRY(history_of(backup))));
-    for (const Gap& gap : TRY(target_log_->gaps(before, backup.end))) TRY(copy_log(gap.from, gap.to));
-    TRY(target_log_->require(start, backup.end));
-    if (start < floor_ || backup.abandoned_by(history_))
-      TRY(store_mark(*target_, KeptMark::kOutlivesLog, backup, stop_));
+    const Lsn until = &backup == basis_ ? std::max(backup.end, floor_) : backup.end;
+    for (const Gap& gap : TRY(target_log_->gaps(before, until))) TRY(copy_log(gap.from, gap.to));
+    TRY(target_log_->require(start, until));
+    const bool outlives_log = &backup != basis_ && (start < floor_ || backup.abandoned_by(history_));
+    if (outlives_log) TRY(store_mark(*target_, KeptMark::kWillOutliveLog, backup, stop_));
     TRY(copy_.copy_backup(backup.id));
+    if (outlives_log) TRY(store_mark(*target_, KeptMark::kOutlivesLog, backup, stop_));
     held_.emplace_back(backup).kept_by_hand = false;
     report_info("backup.copied", "backup {} is in {} too", backup.id, target_->url());
     return {};
   }
 
   Result<> copy_marks() const {
+    if (!options_.months) return {};
     for (const BackupInfo& backup : backups_) {
       const BackupInfo* twin = twin_of(backup);
       if (backup.kept_by_hand && twin != nullptr && !twin->kept_by_hand)
@@ -236,6 +258,7 @@ class Round {
   std::optional<ArchiveIndex> target_log_;
   Lsn floor_;  // Where the target's log begins.
   Lsn end_;
+  const BackupInfo* basis_ = nullptr;  // See lacking_basis().
   Result<> trouble_;
 };
 
@@ -257,7 +280,7 @@ Result<> Mirror::catch_up(const Options& options, const std::stop_token& stop) {
 }
 
 Result<> require_paired(Repository& second, const std::string& first_url, const std::stop_token& stop) {
-  for (const Pin& pin : TRY(list_pins(second, stop))) {
+  for (const Pin& pin : TRY(pins_and_releases(second, stop))) {
     if (!pin.is_for_other() || pin.holder.empty() || pin.is_for(first_url)) continue;
     return fail(ErrorCode::kConflict,
                 "{} goes with {}. If this shard is a copy, give it a `second_repo` of its own. If it is the "
@@ -270,7 +293,10 @@ Result<> require_paired(Repository& second, const std::string& first_url, const 
 Result<> found_second(Repository& first, Repository& second, const std::stop_token& stop) {
   const Result<> found = second.connect(stop);
   if (found || found.error().code != ErrorCode::kNotFound) return found;
-  if (TRY(pin_for_other(first, second.url(), stop))) {
+  const auto may_be_for_it = [&](const Pin& pin) {
+    return pin.is_for(second.url()) || (pin.is_for_other() && pin.holder.empty());
+  };
+  if (std::ranges::any_of(TRY(pins_and_releases(first, stop)), may_be_for_it)) {
     return fail(ErrorCode::kNotFound, "{}, or begin a new one with `tideline backup init --second`",
                 found.error().message);
   }
