@@ -65,10 +65,18 @@ Result<> LogKeeper::admit(Lsn end, Lsn LogRoom::* kind) const {
                             : end >= limit_at_.load()                    ? "the log has reached log_limit"
                                                       : "the disk of every connected standby is nearly full";
   const Retention::Need oldest = retention_.needs().front();
+  const std::uint64_t held = end.bytes_since(std::max(oldest.from, start()));
+  if (held < kMiB && end < limit_at_.load()) {
+    return fail(
+        ErrorCode::kDiskFull,
+        "writes are refused because {}; no log is held back, so data or other files take the room. Writes "
+        "resume by themselves once there is more: delete data, or enlarge the disk",
+        cause);
+  }
   return fail(ErrorCode::kDiskFull,
               "writes are refused because {}; the oldest {} MiB of log are kept for: {}. Writes resume by "
               "themselves once that catches up or there is more room",
-              cause, end.bytes_since(std::max(oldest.from, start())) / kMiB, oldest.owner);
+              cause, held / kMiB, oldest.owner);
 }
 
 // Clean-up may be the only way to make room in the pages. So on any disk it may go a little past the oldest
@@ -129,6 +137,7 @@ std::uint64_t LogKeeper::most_ahead(Space space) const {
 }
 
 Result<> LogKeeper::cover(Lsn until, bool may_use_reserve) {
+  raise_to(covered_until_, until);
   while (segments_.extent().end < until) {
     const Space found = TRY(space());
     const bool roomy = found.free_bytes >= found.reserve_bytes / 2 + segment_bytes();
@@ -153,6 +162,7 @@ void LogKeeper::restart_at(Lsn start) {
   start_ = start;
   retention_.restart_at(start);
   measured_ = start;
+  covered_until_ = start;
   receiving_.forget();
   if (const auto found = space()) update_admission(start, *found);
 }
@@ -251,7 +261,7 @@ Result<bool> LogKeeper::prepare(Lsn flushed, Space space) {
   const std::uint64_t size = segment_bytes();
   const Lsn until = flushed + wanted_ahead();
   if (segments_.extent().end >= until)
-    return segments_.drop_spare(flushed + most_ahead(space) * 5 / 4 + size);
+    return segments_.drop_spare(std::max(covered_until_.load(), flushed + most_ahead(space) * 5 / 4 + size));
   if (space.free_bytes < space.reserve_bytes / 2 + size) return false;
   const bool keeps = control_.kept().files().bytes() > 0;
   const bool zeroed = segment_bytes_for_rate() <= (keeps ? kLargestZeroedBytesIfKept : kLargestZeroedBytes);

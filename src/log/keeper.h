@@ -122,6 +122,7 @@ class LogKeeper {
   std::atomic<Lsn> limit_at_ = Lsn::max();
   std::atomic<std::uint64_t> reserve_bytes_ = 0;
   std::atomic<Lsn> needed_from_{};
+  std::atomic<Lsn> covered_until_{};  // No segment before it is spare, however far behind the flush is.
   std::atomic<std::uint64_t> recent_bytes_ = 0;    // The log written lately; older bytes count ever less.
   std::atomic<std::uint64_t> demanded_bytes_ = 0;  // What it might have been with segments to spare.
   std::atomic<Lsn> wake_at_ = Lsn::max();
