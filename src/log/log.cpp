@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "log/disk_reader.h"
 #include "log/keeper.h"
+#include "log/kept/abandoned.h"
 #include "log/parallel_check.h"
 #include "log/ring.h"
 #include "log/segments.h"
@@ -497,6 +498,7 @@ Result<std::unique_ptr<Log>> Log::open(Control& control, const LogOptions& optio
     if (mark.durable > segments->extent().end) return files_end_early(*segments, mark.durable);
     segments->note_written(mark.durable);
   }
+  TRY(cut_abandoned_files(control.kept().files().folder(), state.history));
   TRY(segments->remove_strays(state.log_start));
   auto log = std::make_unique<SegmentedLog>(control, std::move(segments), end, options);
   TRY(log->begin());

@@ -4,6 +4,7 @@
 #include "log/fixture.h"
 #include "log/kept/choice.h"
 #include "log/kept/pack.h"
+#include "runtime/fault.h"
 
 namespace tideline {
 namespace {
@@ -155,6 +156,86 @@ TEST_F(MovedAway, AFileThatIsStillBeingCopiedIsNotReused) {
   EXPECT_EQ(bin.bytes(), 0);
 }
 
+// The target lies inside a pack, at the end of a needed record.
+struct RolledBack : MovedAway {
+  void roll_back() {
+    const auto middle = needed.begin() + std::ssize(needed) / 2;
+    const Lsn target = *middle;
+    needed.erase(middle + 1, needed.end());
+    kept().set_owner(&silent);
+    const History before = node.log->history();
+    const Lsn end = node.log->end();
+    node.log.reset();
+    must(Log::restart_closed(*node.control, end, before));
+    must(Log::restart_closed(*node.control, target, before.branch({9, 9}, target)));
+    node.reopen();
+    kept().set_owner(&silent);
+    node.log->retention().set_archived(Lsn::max());
+  }
+
+  void write_and_keep(int values) {
+    for (int count = 0; count < values; ++count)
+      kept().keep(needed.emplace_back(node.write(Bytes(7000, 'n'))));
+    std::mt19937_64 random(2);
+    const Lsn end = node.write_random(2 * kMiB, random);
+    must(node.control->update([&](ControlState& state) { state.redo = end; }));
+    CHECK(eventually([&] { return kept().files().ending_at(needed.back())->kept; }));
+  }
+
+  void roll_back_while_the_files_are_away() {
+    const Path folder = kept().files().folder();
+    const ScratchDir away;
+    node.log.reset();
+    const std::vector<SharedRecordFile> files = kept().files().list_kept();
+    for (const SharedRecordFile& file : files)
+      must(rename_file(folder / file->name(), away.path() / file->name()));
+    node.reopen();
+    roll_back();
+    write_and_keep(300);
+    node.close();
+    for (const SharedRecordFile& file : files) {
+      if (!path_exists(folder / file->name()))
+        must(rename_file(away.path() / file->name(), folder / file->name()));
+    }
+    node.reopen();
+  }
+};
+
+TEST_F(RolledBack, ANewRecordMayEndWhereAPackedOneDid) {
+  const auto given_up = needed.begin() + (std::ssize(needed) + 1) / 2 + 1;
+  needed.insert(given_up, given_up[-1] + record_bytes(0, 7000));
+  collect();
+  roll_back();
+  ASSERT_TRUE(kept().files().ending_at(needed.back())->is_pack());
+  write_and_keep(1);
+  node.reopen();
+  EXPECT_EQ(count_readable(), needed.size());
+}
+
+TEST_F(RolledBack, PacksThatArePutBackCountOnlyUpToTheTarget) {
+  collect();
+  roll_back_while_the_files_are_away();
+  EXPECT_EQ(count_readable(), needed.size());
+}
+
+TEST_F(RolledBack, SoDoSegments) {
+  roll_back_while_the_files_are_away();
+  EXPECT_EQ(count_readable(), needed.size());
+}
+
+TEST(Pack, IsNotFinishedIfTheDiskDroppedAWrite) {
+  const ScratchDir dir;
+  const auto open = [&] { return must(File::open(dir.path() / "pack", {.create = true})); };
+  for (const std::uint64_t block : {0, 3, 4}) {
+    PackWriter writer(open(), 5, 1);
+    must(writer.add(Lsn(9000), Bytes(7000, 'v')));
+    const ArmedFault drop("file.sync", [&] {
+      return open().write_at(block * kDirectAlignment, Bytes(kDirectAlignment, '\0'));
+    });
+    EXPECT_TRUE(fails_with(writer.finish(), ErrorCode::kIo));
+  }
+}
+
 TEST_F(Kept, TheNumberOfAPackThatIsAwayIsNotGivenAgain) {
   const std::uint64_t number = node.control->kept().files().next_pack_number();
   node.reopen();
@@ -191,6 +272,12 @@ TEST(Choice, TakesTheEmptiestFirstAndNoMoreThanIsWanted) {
   EXPECT_THAT(choose_runs(files, 1, {8000, 8000}), ElementsAre(FileRun(2, 5)));
   EXPECT_THAT(choose_runs(files, 120 * kMiB, {8000, 8000}), ElementsAre(FileRun(2, 5), FileRun(0, 1)));
   EXPECT_THAT(choose_runs(files, kGiB, {500, 1000}), ElementsAre(FileRun(2, 3))) << "no more fits the disk";
+}
+
+TEST(Choice, SeesTheGarbageAmongSmallRecordsOnceTheyAreMeasured) {
+  EXPECT_THAT(choose_runs(std::array{FileUse{64 * kMiB, 11'000}}, 1, {8000, 8000}), IsEmpty());
+  EXPECT_THAT(choose_runs(std::array{FileUse{64 * kMiB, 11'000, 32 * kMiB}}, 1, {8000, 8000}),
+              ElementsAre(FileRun(0, 1)));
 }
 
 TEST(Choice, NeverTakesAPackThatHasNoGarbage) {

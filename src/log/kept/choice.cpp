@@ -16,17 +16,29 @@ constexpr std::uint64_t kMostChosenRecords = 1 << 22;  // Their ends take 32 MiB
 
 double density(FileUse use) { return static_cast<double>(use.records) / static_cast<double>(use.bytes + 1); }
 
-// At least, since the records' sizes are not known.
+bool fits(FileUse use, std::uint64_t largest_records) {
+  return use.records <= PackWriter::kMostRecords &&
+         use.record_bytes <= largest_records * kMostValueRecordBytes;
+}
+
 std::uint64_t gain(FileUse use) {
-  return use.bytes - std::min(use.bytes, PackWriter::most_bytes(use.records));
+  return use.bytes - std::min(use.bytes, PackWriter::bytes_for(use.records, use.record_bytes));
+}
+
+std::uint64_t wanted_free_bytes(FileUse all, ReservedDisk disk) {
+  return 2 * disk.reserve_bytes + all.bytes / 32;
 }
 
 }  // namespace
 
+bool is_short_of_room(FileUse all, ReservedDisk disk) {
+  return disk.free_bytes < wanted_free_bytes(all, disk);
+}
+
 std::uint64_t kept_budget(FileUse all, ReservedDisk disk, bool catching_up) {
   const std::uint64_t room = all.bytes + disk.free_bytes;
   return std::min(all.records * (catching_up ? kBytesForRecordWhileCatchingUp : kBytesForRecord),
-                  room - std::min(room, 2 * disk.reserve_bytes + all.bytes / 32));
+                  room - std::min(room, wanted_free_bytes(all, disk)));
 }
 
 KeptGoal KeptPace::judge(FileUse all, ReservedDisk disk, bool catching_up) {
@@ -48,12 +60,13 @@ std::vector<FileRun> choose_runs(std::span<const FileUse> files, std::uint64_t w
   for (const std::size_t seed : order) {
     if (freed >= wanted_bytes || records >= kMostChosenRecords) break;
     FileUse use = files[seed];
-    if (taken[seed] || gain(use) <= use.bytes / 16 || use.records > pack.most) continue;
+    if (taken[seed] || gain(use) <= use.bytes / 16 || !fits(use, pack.most)) continue;
     taken[seed] = true;
     // A neighbour that is about as empty would be next anyway. A small one joins so that files stay few.
     const auto take = [&](std::size_t index) {
-      const FileUse joined{use.bytes + files[index].bytes, use.records + files[index].records};
-      if (taken[index] || joined.records > pack.usual || gain(joined) <= joined.bytes / 16) return false;
+      const FileUse joined{use.bytes + files[index].bytes, use.records + files[index].records,
+                           use.record_bytes + files[index].record_bytes};
+      if (taken[index] || !fits(joined, pack.usual) || gain(joined) <= joined.bytes / 16) return false;
       if (density(files[index]) > density(files[seed]) * 1.15 &&
           files[index].records > files[seed].records / 4)
         return false;

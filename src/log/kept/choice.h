@@ -5,13 +5,15 @@
 #include <span>
 #include <vector>
 
+#include "log/record.h"
 #include "log/tightest_disk.h"
 
 namespace tideline {
 
 struct FileUse {
   std::uint64_t bytes = 0;
-  std::uint64_t records = 0;  // That are needed.
+  std::uint64_t records = 0;                                     // That are needed.
+  std::uint64_t record_bytes = records * kMostValueRecordBytes;  // Of them all; the most, unless measured.
 };
 
 // Neighbouring files, whose needed records make one pack.
@@ -21,6 +23,7 @@ struct FileRun {
   bool operator==(const FileRun&) const = default;
 };
 
+// In records of the largest size.
 struct PackRecords {
   std::uint64_t usual;
   std::uint64_t most;  // A file with more is left alone.
@@ -28,6 +31,8 @@ struct PackRecords {
 
 // What the files may take. It falls to their least as the disk fills.
 [[nodiscard]] std::uint64_t kept_budget(FileUse all, ReservedDisk disk, bool catching_up);
+
+[[nodiscard]] bool is_short_of_room(FileUse all, ReservedDisk disk);
 
 struct KeptGoal {
   std::uint64_t bytes;

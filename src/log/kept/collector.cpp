@@ -21,6 +21,7 @@ constexpr std::uint64_t kUncountedShare = 32;
 constexpr int kLeisurelyShare = 1000;
 constexpr int kShareWhenShort = 20;
 constexpr Duration kLeisurelyPause = 5s;
+constexpr std::size_t kMostMeasuredFiles = 1024;  // In one round.
 
 Duration census_time_for(std::uint64_t records) { return static_cast<std::int64_t>(records) * 20ns + 5ms; }
 
@@ -130,23 +131,22 @@ Result<> Collector::collect(const std::stop_token& stop) {
   std::vector<Extent> stretches;
   stretches.reserve(listed.size());
   for (const SharedRecordFile& file : listed) stretches.push_back({file->start, file->end});
-  std::vector<std::uint64_t> counts(listed.size());
+  std::vector<RecordSample> samples(listed.size());
   // Those that are still in the log count too, since they would otherwise take a page each.
-  FileUse all{.records = TRY(census(stretches, stop, [&](std::size_t index, Lsn) { ++counts[index]; }))};
+  FileUse all{.records =
+                  TRY(census(stretches, stop, [&](std::size_t index, Lsn end) { samples[index].add(end); }))};
   files_.note_count(all.records);
   TRY(fault_point("log.kept.counted"));
 
-  std::vector<FileUse> uses;
-  stretches.clear();
+  std::vector<SharedRecordFile> needed;
   for (std::size_t index = 0; index < listed.size(); ++index) {
-    if (counts[index] == 0) {
+    if (samples[index].count() == 0) {
       TRY(files_.give_up(listed[index], bin_));
+      sizes_.forget(*listed[index]);
       continue;
     }
-    // With more records than a pack holds, a file is in no run.
-    uses.push_back(
-        {listed[index]->bytes, is_spared(*listed[index]) ? PackWriter::kMostRecords + 1 : counts[index]});
-    stretches.push_back({listed[index]->start, listed[index]->end});
+    samples[needed.size()] = samples[index];
+    needed.push_back(listed[index]);
     all.bytes += listed[index]->bytes;
   }
 
@@ -154,21 +154,43 @@ Result<> Collector::collect(const std::stop_token& stop) {
   room.free_bytes += bin_.bytes();
   const auto [budget, hurried] = pace_.judge(all, room, kept_.owner().is_catching_up());
   if (all.bytes <= budget) return {};
+  const std::vector<FileUse> uses = TRY(weigh(needed, samples, is_short_of_room(all, room)));
   // The packs that are under way must leave some of the disk to the log.
   const std::uint64_t most_bytes = room.free_bytes / (KeptFiles::kUnfinishedPacks.size() + 1);
   const std::vector<FileRun> runs =
       choose_runs(uses, all.bytes - budget,
                   {.usual = std::min({options_.largest_segment_bytes, room.reserve_bytes / 8, most_bytes}) /
                             kMostValueRecordBytes,
-                   .most = std::min(most_bytes / kMostValueRecordBytes, PackWriter::kMostRecords)});
+                   .most = most_bytes / kMostValueRecordBytes});
   if (runs.empty()) return {};
 
   std::vector<Extent> chosen;
   chosen.reserve(runs.size());
-  for (const FileRun& run : runs) chosen.push_back({stretches[run.first].start, stretches[run.end - 1].end});
+  for (const FileRun& run : runs) chosen.push_back({needed[run.first]->start, needed[run.end - 1]->end});
   TRY(pack_each(chosen, hurried, stop));
   files_.uncounted_bytes() += files_.bytes() - std::min(files_.bytes(), budget);  // A round is bounded.
   return {};
+}
+
+// With room to spare, each record counts at its largest. That would hide most garbage among small ones.
+Result<std::vector<FileUse>> Collector::weigh(std::span<const SharedRecordFile> files,
+                                              std::span<const RecordSample> samples, bool is_short) {
+  std::vector<FileUse> uses;
+  std::size_t measured = 0;
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    const RecordFile& file = *files[index];
+    // With more records than a pack holds, a file is in no run.
+    uses.push_back({file.bytes, is_spared(file) ? PackWriter::kMostRecords + 1 : samples[index].count()});
+    if (!is_short) continue;
+    if (const std::optional<std::uint64_t> known = sizes_.known(file, samples[index].count())) {
+      uses.back().record_bytes = *known;
+    } else if (++measured <= kMostMeasuredFiles) {
+      uses.back().record_bytes = TRY(sizes_.measure(kept_, file, samples[index]));
+    } else {
+      files_.uncounted_bytes() += file.bytes;  // For the next round.
+    }
+  }
+  return uses;
 }
 
 Result<> Collector::pack_each(std::span<const Extent> chosen, bool hurried, const std::stop_token& stop) {
@@ -201,6 +223,7 @@ Result<> Collector::pack(Extent stretch, std::vector<Lsn> ends, const Path& unfi
   }
   pack.bytes = written ? written->bytes : 0;
   const Result<> installed = written ? files_.install(pack, unfinished, bin_) : fail(written.error());
+  if (installed) sizes_.note(pack, ends.size(), pack.bytes);
   if (!installed) (void)bin_.discard(unfinished);
   return installed;
 }

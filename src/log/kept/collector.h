@@ -3,6 +3,7 @@
 
 #include "log/kept/choice.h"
 #include "log/kept/files.h"
+#include "log/kept/record_sizes.h"
 #include "log/log.h"
 #include "runtime/task.h"
 
@@ -30,6 +31,8 @@ class Collector {
   // many records there are.
   template <class Visit>
   Result<std::uint64_t> census(std::span<const Extent> stretches, const std::stop_token& stop, Visit visit);
+  Result<std::vector<FileUse>> weigh(std::span<const SharedRecordFile> files,
+                                     std::span<const RecordSample> samples, bool is_short);
   Result<> pack_each(std::span<const Extent> chosen, bool hurried, const std::stop_token& stop);
   Result<> pack(Extent stretch, std::vector<Lsn> ends, const Path& unfinished, const std::stop_token& stop);
   Result<Written> write_pack(const RecordFile& pack, std::span<const Lsn> ends, const Path& unfinished,
@@ -44,6 +47,7 @@ class Collector {
   const LogOptions options_;
   Duration census_time_;
   KeptPace pace_{2 * options_.largest_segment_bytes};
+  RecordSizes sizes_;
   Mutex mutex_;
   std::vector<Spared> spared_ GUARDED_BY(mutex_);
   Task thread_;

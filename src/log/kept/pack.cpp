@@ -45,14 +45,27 @@ PackWriter::PackWriter(File file, std::uint64_t number, std::uint64_t records)
   CHECK(records <= kMostRecords);
 }
 
-std::uint64_t PackWriter::most_bytes(std::uint64_t records) {
-  return records == 0 ? 0 : index_bytes(records) + round_up_to_block(records * kMostValueRecordBytes);
+std::uint64_t PackWriter::bytes_for(std::uint64_t records, std::uint64_t record_bytes) {
+  return records == 0 ? 0 : index_bytes(records) + round_up_to_block(record_bytes);
 }
 
 Result<> PackWriter::flush() {
   const ByteSpan blocks = buffer_.span().first(round_up_to_block(buffered_));
   std::ranges::fill(blocks.subspan(std::exchange(buffered_, 0)), 0);
+  if (blocks.empty()) return {};
+  written_.emplace_back(offset_, blocks.size(), std::hash<ByteView>()(view_of(blocks)));
   return file_.write_at(std::exchange(offset_, offset_ + blocks.size()), view_of(blocks));
+}
+
+// The pack is about to become the only copy, and a disk may confirm a write that it drops.
+Result<> PackWriter::read_back() const {
+  for (const auto [offset, size, hash] : written_) {
+    const ByteSpan blocks = buffer_.span().first(size);
+    if (TRY(file_.read_at(offset, blocks)) != size || std::hash<ByteView>()(view_of(blocks)) != hash)
+      return fail(ErrorCode::kIo, "{} does not read back as it was written; check its disk",
+                  file_.path().string());
+  }
+  return {};
 }
 
 Result<> PackWriter::put(ByteView bytes) {
@@ -97,7 +110,16 @@ Result<std::uint64_t> PackWriter::finish() {
   // Freeing space can hold up the disk, so a reused file may stay a little too long.
   if (TRY(file_.size()) > used + used / 16) TRY(file_.truncate(used));
   TRY(file_.sync());
+  TRY(read_back());
   return file_.size();
+}
+
+Result<std::vector<PackEntry>> list_pack(const File& pack, std::uint64_t number) {
+  std::vector<PackEntry> entries;
+  const std::vector<PackEntry> leaves = TRY(read_block(pack, number, 0));
+  for (const PackEntry& leaf : leaves)
+    std::ranges::copy(TRY(read_block(pack, number, leaf.offset)), std::back_inserter(entries));
+  return entries;
 }
 
 Result<std::optional<PackEntry>> PackIndexes::first_from(const File& pack, std::uint64_t number,

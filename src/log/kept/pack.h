@@ -25,15 +25,25 @@ class PackWriter {
  public:
   // Overwrites `file`, with at most so many records.
   PackWriter(File file, std::uint64_t number, std::uint64_t records);
-  [[nodiscard]] static std::uint64_t most_bytes(std::uint64_t records);
+  [[nodiscard]] static std::uint64_t most_bytes(std::uint64_t records) {
+    return bytes_for(records, records * kMostValueRecordBytes);
+  }
+  [[nodiscard]] static std::uint64_t bytes_for(std::uint64_t records, std::uint64_t record_bytes);
   static const std::uint64_t kMostRecords;
 
   // In the order of their ends.
   [[nodiscard]] Result<> add(Lsn end, ByteView record);
-  // Syncs the file, and gives its size.
+  // Syncs the file, reads it back, and gives its size.
   [[nodiscard]] Result<std::uint64_t> finish();
 
  private:
+  struct Written {
+    std::uint64_t offset;
+    std::size_t size;
+    std::size_t hash;
+  };
+
+  Result<> read_back() const;
   Result<> put(ByteView bytes);
   Result<> flush();
   Result<> put_block_twice(std::span<const PackEntry> entries);
@@ -44,7 +54,11 @@ class PackWriter {
   std::uint64_t offset_;  // Of the buffer.
   std::size_t buffered_ = 0;
   std::vector<PackEntry> entries_;
+  std::vector<Written> written_;
 };
+
+// In order, as far as its index can be read.
+[[nodiscard]] Result<std::vector<PackEntry>> list_pack(const File& pack, std::uint64_t number);
 
 // Finds records in packs, and remembers up to 32 MB of their indexes. Thread-safe.
 class PackIndexes {

@@ -62,7 +62,8 @@ class PieceBuffer {
 }  // namespace
 
 // In a segment only a record's end is known, so this takes all the bytes that it can have. Those may reach
-// into earlier files. If the record itself reaches into a pack, that pack has all of it.
+// into earlier files. If the record itself reaches into a pack, that pack has all of it. But its index may
+// also list a record of an abandoned history with the same end, so the other pieces still count.
 Result<> KeptReader::locate(std::size_t record, Lsn end, Urgency urgency, std::vector<Piece>& pieces) {
   const auto first = std::ssize(pieces);
   const Lsn earliest(end.bytes_since(Lsn(kMostValueRecordBytes)));
@@ -74,8 +75,7 @@ Result<> KeptReader::locate(std::size_t record, Lsn end, Urgency urgency, std::v
     if (!opened) return fail(opened.error());
     if (file->is_pack()) {
       if (const std::optional<PackEntry> entry = TRY(indexes_.find(**opened, file->pack, end))) {
-        pieces.resize(first);
-        pieces.push_back({record, *opened, entry->offset, entry->size});
+        pieces.push_back({record, *opened, entry->offset, entry->size, true});
       }
       break;
     }
@@ -98,12 +98,18 @@ Result<std::vector<std::size_t>> KeptReader::try_to_read(std::span<const std::si
   std::size_t next = 0;
   for (const std::size_t index : wanted) {
     ByteView bytes;
+    std::optional<Record> record;
     for (; next < pieces.size() && pieces[next].record == index; ++next) {
       const ByteView piece(buffer.piece(next), pieces[next].size);
+      if (pieces[next].is_packed) {
+        record = record_ending_at(piece, ends[index], history);
+        continue;
+      }
       if (!bytes.empty()) joined = Bytes(bytes).append(piece);
       bytes = bytes.empty() ? piece : ByteView(joined);
     }
-    if (const std::optional<Record> record = record_ending_at(bytes, ends[index], history)) {
+    if (!record) record = record_ending_at(bytes, ends[index], history);
+    if (record) {
       found(index, *record);
     } else {
       missing.push_back(index);

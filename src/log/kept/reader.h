@@ -22,6 +22,7 @@ class KeptReader {
     std::shared_ptr<const File> file;
     std::uint64_t offset;
     std::size_t size;
+    bool is_packed = false;  // Then it is a whole record, and joins no other piece.
   };
 
  private:
