@@ -103,7 +103,9 @@ void Applier::apply_to_frame(const PagePin& pin, const LoggedEdit& logged, bool 
   const bool takes_any = torn || logged.edit.clears;
   if (!takes_any && latch.position() >= logged.record_end) return;
   parts_.table.begin_edit(frame, logged.record_start).add(logged.edit);
-  const bool whole = apply_edit(frame.page, takes_any, logged.edit, logged.record_end);
+  const bool whole =
+      apply_edit(frame.page, takes_any, logged.edit, logged.record_end) &&
+      (!torn || PendingEdits::may_mend(logged.edit, logged.record_end, parts_.position.consistent_at));
   if (!whole && !torn) parts_.loader.note_disputed();
   if (whole == torn) parts_.loader.set_torn(frame, !whole);
   if (is_value) frame.value_at = logged.record_end;

@@ -86,7 +86,7 @@ void Loader::finish_loading(Frame& frame, bool whole) {
     PendingEdits::Slot slot(pending_, frame.id);
     // Later edits might make its CRC32C come out right, though it lacks a change. So none of it is kept.
     if (missing && slot.oldest() > *missing) std::fill_n(page_body(frame.page), kPageBodyBytes, '\xFF');
-    const bool torn = !slot.apply(frame.page, !whole);
+    const bool torn = !slot.apply(frame.page, !whole, position_.consistent_at);
     if (whole && torn) note_disputed();
     set_torn(frame, torn);
   }

@@ -14,7 +14,7 @@ constexpr std::uint64_t kVersionBatchPages = 8192;
 // For a whole page that was read from the files after its `edits` were copied. This spares it a frame.
 bool bring_up_to_date(PageId id, char* page, ByteView edits) {
   if (edits.empty()) return true;
-  if (!PendingEdits::apply(edits, page, false)) return false;
+  if (!PendingEdits::apply(edits, page, false, Lsn())) return false;
   seal_page(id, page);
   return true;
 }
@@ -140,7 +140,9 @@ Result<> LocalSource::check_on_disk(PageId id, char* page) {
   // A crash tore it, if its pending edits mend it, or if replay did so in its frame.
   if (pin.frame().dirty() && parts_.checkpointer.redo().get() <= parts_.position.consistent_at) return {};
   store(page, Lsn());
-  if (PendingEdits::apply(PendingEdits::Slot(parts_.pending, id).copy(), page, true)) return {};
+  if (PendingEdits::apply(PendingEdits::Slot(parts_.pending, id).copy(), page, true,
+                          parts_.position.consistent_at))
+    return {};
   parts_.loader.note_suspect(id);
   return fail(Loader::damaged_page(id));
 }

@@ -42,12 +42,12 @@ GroupEdits& PendingEdits::Slot::group() {
 
 // Replay passes over what a loaded page has. So a gap would follow the edits that it passes over here: those
 // from before its last write, and those that replay has repeated since a restart.
-bool PendingEdits::Slot::apply(char* page, bool torn) {
+bool PendingEdits::Slot::apply(char* page, bool torn, Lsn consistent_at) {
   if (bytes() == 0) return !torn;
   boost::container::small_vector<bool, 64> outdated;
   group_->for_each(page_, [&](const Edit& edit, Lsn position) {
     outdated.push_back(!torn && position <= page_position(page));
-    torn = !apply_edit(page, torn, edit, position);
+    torn = !apply_edit(page, torn, edit, position) || (torn && !may_mend(edit, position, consistent_at));
   });
   if (std::ranges::count(outdated, true) == 0) return !torn;
   const Bytes all = copy();
@@ -91,9 +91,10 @@ Bytes PendingEdits::Slot::copy() const {
   return copied;
 }
 
-bool PendingEdits::apply(ByteView copied, char* page, bool torn) {
-  for_each_copied(copied,
-                  [&](const Edit& edit, Lsn position) { torn = !apply_edit(page, torn, edit, position); });
+bool PendingEdits::apply(ByteView copied, char* page, bool torn, Lsn consistent_at) {
+  for_each_copied(copied, [&](const Edit& edit, Lsn position) {
+    torn = !apply_edit(page, torn, edit, position) || (torn && !may_mend(edit, position, consistent_at));
+  });
   return !torn;
 }
 

@@ -44,8 +44,8 @@ class PendingEdits {
     [[nodiscard]] std::size_t bytes() const { return group_ != nullptr ? group_->bytes_of(page_) : 0; }
     // The position of its first edit, or Lsn::max().
     [[nodiscard]] Lsn oldest() const;
-    // As apply_edit(), for each. Edits that a whole page has already are forgotten.
-    [[nodiscard]] bool apply(char* page, bool torn);
+    // As apply_edit(), for each; see may_mend(). Edits that a whole page has already are forgotten.
+    [[nodiscard]] bool apply(char* page, bool torn, Lsn consistent_at);
     void append(const Edit& edit, Lsn position);
     // Once the page is written.
     void forget();
@@ -62,7 +62,12 @@ class PendingEdits {
     GroupEdits* group_;
   };
   // As Slot::apply(), with what Slot::copy() gave.
-  [[nodiscard]] static bool apply(ByteView copied, char* page, bool torn);
+  [[nodiscard]] static bool apply(ByteView copied, char* page, bool torn, Lsn consistent_at);
+  // Only the edits up to where replay is consistent can have been in a write that a crash tore. A later one
+  // may make the CRC32C of a damaged page come out right, which proves nothing.
+  [[nodiscard]] static bool may_mend(const Edit& edit, Lsn position, Lsn consistent_at) {
+    return edit.clears || position <= consistent_at;
+  }
 
   explicit PendingEdits(std::uint64_t most_bytes) : budget_(most_bytes) {}
 

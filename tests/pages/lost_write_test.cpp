@@ -158,6 +158,28 @@ TEST_F(LostWrite, IsNotTakenForMendedWhenTheChecksumComesOutRight) {
   expect_it_is_refused();
 }
 
+TEST_F(LostWrite, OfOneBlockIsNotMendedByAnEditThatNoCrashCanHaveTorn) {
+  const auto write = [&](std::size_t offset, Bytes message) {
+    message += bytes_of(crc32c(message));
+    const PagePin pin = must(node_.cache->pin(kVictim));
+    const WriteLatch page(pin);
+    Change change(*node_.cache);
+    change.write(page, offset, message);
+    return change.commit();
+  };
+  Bytes older;
+  for (const char* message : {"pay 100 to alice", "pay 999 to bobby"}) {
+    older = victim_on_disk();
+    ASSERT_TRUE(node_.log->saved().wait(write(5000, message)));
+    must(node_.cache->checkpoint());
+  }
+  ASSERT_TRUE(node_.log->saved().wait(write(100, "another row")));
+  node_.close();
+  put_on_disk(victim_on_disk().substr(0, kPageBytes / 2) + older.substr(kPageBytes / 2));
+  restart();
+  expect_it_is_refused();
+}
+
 TEST_F(LostWrite, IsNotSuspectedOfABatchThatAFullDiskCutShort) {
   change_pages(*node_.cache, random_, kHot, 100);
   ASSERT_TRUE(node_.log->saved().wait(node_.log->end()));
