@@ -230,10 +230,41 @@ void merge_patches(const ShardLink& link, const Survey& survey) {
 // Gives the shard once it takes writes again.
 Result<Survey> await_primary(const ShardLink& link, const std::string& leader) {
   while (true) {
-    Survey survey = TRY(link.await_serving({leader}));
-    if (survey.primary() != nullptr) return survey;
-    sleep_for(100ms);
+    Result<Survey> survey = link.await_serving({leader}, now() + 1s);
+    if (survey ? survey->primary() != nullptr : survey.error().code != ErrorCode::kTimeout) return survey;
+    if (!sleep_for(100ms, interruption()))
+      return fail(ErrorCode::kCancelled,
+                  "interrupted too late to stop the rollback; the nodes finish it by themselves");
   }
+}
+
+// The leader may decide until it notices that the command has hung up. Gives whether it was seen to finish.
+bool await_end_of_preparation(const ShardLink& link, const Member& leader) {
+  for (const Instant deadline = now() + 1min; now() < deadline;) {
+    sleep_for(1s);
+    if (const NodeView node = link.look_at(leader); node.answers() && node.state() != "rewinding")
+      return true;
+  }
+  return false;
+}
+
+Error explain_failure(const ShardLink& link, const Member& leader, const ShardRecord& before,
+                      const Error& error) {
+  const bool interrupted = interruption().stop_requested();
+  const bool settled = !interrupted || await_end_of_preparation(link, leader);
+  const Result<ShardRecord> after = link.store().read(before.name);
+  const auto adding = [&](const std::string& outcome) {
+    return Error{error.code, error.message + ". " + outcome};
+  };
+  if (after && after->last_rollback() != before.last_rollback()) {
+    // A leader that has recorded its rollback reports no conflict.
+    if (after->primary != leader.name || error.code == ErrorCode::kConflict)
+      return adding("A rollback was recorded meanwhile, perhaps to another target; see `tideline status`");
+    return adding(fmt::format("The rollback is recorded, and ends by itself while {} runs", leader.name));
+  }
+  if (!interrupted) return error;
+  return adding(settled && after ? "The shard was not rolled back"
+                                 : "See `tideline status` for whether the rollback had begun");
 }
 
 Result<> roll_back_running(const RollbackFlags& flags) {
@@ -265,15 +296,14 @@ Result<> roll_back_running(const RollbackFlags& flags) {
   TRY(ask(flags, before, plan.target));
 
   merge_patches(link, survey);
-  if (interruption().stop_requested()) return fail(ErrorCode::kCancelled, "interrupted; nothing was changed");
   request["dry_run"] = false;
-  const Result<Json> summary = link.call_with_progress(leader, "rollback", request);
-  if (!summary) {
-    const Result<ShardRecord> after = link.store().read(before.name);
-    if (!after || after->last_rollback() == before.last_rollback()) return fail(summary.error());
-    return fail(summary.error().code, "{}. The rollback is recorded, and ends by itself while {} runs",
-                summary.error().message, leader.name);
-  }
+  // Until here, a signal ends the command. Now it hangs up, which stops the leader.
+  ProgressLine progress;
+  const Result<Json> summary =
+      link.call(leader, "rollback", request,
+                {.on_progress = std::bind_front(&ProgressLine::show, &progress), .stop = interruption()});
+  progress.clear();
+  if (!summary) return fail(explain_failure(link, leader, before, summary.error()));
   fmt::print("Shard {} is rolled back to {}. {} leads, and takes writes once another node has followed.\n",
              before.name, plan.target, leader.name);
   describe_outcome(*summary, leader.name, before, link.store().read(before.name).value_or(before));

@@ -33,6 +33,7 @@ inline constexpr const char* kDiscarded = "discarded";
 inline constexpr const char* kGivenNumbers = "given-numbers";
 inline constexpr const char* kDamagedPages = "damaged-pages";
 inline constexpr const char* kRollback = "rollback";
+inline constexpr const char* kRollbackRoom = "pages/rollback-room";
 inline constexpr const char* kRewindList = "rewind-pages";
 
 inline constexpr const char* kShardRecord = "shard.json";
@@ -65,7 +66,7 @@ inline constexpr std::array kFoldersOpenedInPlace = {kLog, kPages, kPatches, kTe
 inline constexpr std::array kRemovedByRestore = {
     kRestoreScratch,  kPatches,       kTemporary,   kArchiveBegun, kMembersNeed, kRepositoryTally,
     kRepositoryPlace, kShardSettings, kShardRecord, kDamagedPages, kHome,        kNotice,
-    kRollback,        kRewindList};
+    kRollback,        kRollbackRoom,  kRewindList};
 
 // What a new file system has in its top folder.
 [[nodiscard]] constexpr bool belongs_to_disk(std::string_view name) { return name == "lost+found"; }

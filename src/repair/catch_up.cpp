@@ -1,6 +1,8 @@
 // catch_up_by_pages(), of repair/rewind.h.
 #include "base/logging.h"
+#include "log/data_folder.h"
 #include "pages/patches.h"
+#include "pages/room.h"
 #include "repair/data_folder.h"
 #include "repair/page_copier.h"
 #include "runtime/fault.h"
@@ -33,6 +35,13 @@ Result<bool> catch_up_by_pages(DataFolder& folder, Sources sources, const Repair
   folder.discarded_rows.await_pages();
   const PageCopier::BeforeWrite cover = raising_consistency_point(control, sources.witness);
   const auto files = TRY(PageFiles::open(control, before.page_count, Urgency::kCatchingUp));
+  // No kept file is collected during a copy, but replay frees the old values as it goes.
+  if (const Result<> room =
+          require_room(control.data_dir() / data_folder::kPages, TRY(bytes_to_place(*files, pages)));
+      !room) {
+    report_info("catch_up.chosen", "by log after all: to copy, {}", room.error().message);
+    return false;
+  }
   TRY(files->grow(start.page_count));
   PageCopier copier(*files, sources, progress, stop, cover);
   TRY(copier.copy(pages));

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "base/memory.h"
+#include "repair/pages_past.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -61,18 +62,14 @@ Result<> Repair::prepare_log(const std::function<void()>& before_dropping_log, c
   Control& control = folder_.control();
   if (!plan_.resumes) TRY(drop_resync_mark(control));
   if (plan_.pages == PagesToCopy::kDiverged) {
+    if (plan_.resumes) return resume_rewind();
     if (plan_.follows_rollback && control.state().condition == Condition::kSound)
       TRY(note_discarded_log(folder_, plan_.fork, Lsn::max()));
     if (!plan_.log_first) {
       // An interrupted rewind must know whose pages it has copied.
       return control.update([&](ControlState& state) { state.promised = primary_.history.newest(); });
     }
-    RewindPlan rewind =
-        TRY(missing_is_damage(plan_rewind(control, folder_.log(), primary_.history, fork_kind(plan_))));
-    diverged_ = std::move(rewind.pages);
-    if (rewind.discarded_log_bytes > 0) TRY(keep_discarded_log(folder_, rewind.fork));
-    if (rewind.fork < folder_.log().start()) return set_log_aside(std::nullopt);
-    return set_log_aside(Stretch{folder_.log().start(), rewind.fork});
+    return cut_before_rewind();
   }
   if (plan_.pages != PagesToCopy::kDiffering) return cut_log(folder_, primary_.history, true);
 
@@ -87,7 +84,34 @@ Result<> Repair::prepare_log(const std::function<void()>& before_dropping_log, c
   if (folder_.has_log())
     TRY(note_discarded_log(folder_, plan_.fork, plan_.predates_restore ? Lsn::max() : plan_.fork));
   if (!kept) before_dropping_log();
-  return set_log_aside(kept);
+  return set_log_aside(kept, plan_.log_from);
+}
+
+// The log that names the pages goes first, so their list is stored. Without it, a resync would have to follow
+// an interruption.
+Result<> Repair::cut_before_rewind() {
+  Control& control = folder_.control();
+  RewindPlan rewind =
+      TRY(missing_is_damage(plan_rewind(control, folder_.log(), primary_.history, fork_kind(plan_))));
+  diverged_ = std::move(rewind.pages);
+  if (rewind.discarded_log_bytes > 0) TRY(keep_discarded_log(folder_, rewind.fork));
+  const Result<> listed = store_rewind_list(control, rewind.fork, diverged_);
+  if (!listed && listed.error().code != ErrorCode::kDiskFull) return listed;
+  const Stretch shared{folder_.log().start(), rewind.fork};
+  TRY(set_log_aside(shared.end < shared.start ? std::nullopt : std::optional(shared), rewind.fork));
+  if (!listed) return {};
+  return control.update([&](ControlState& state) {
+    state.unusable_because = kRewindsBesideLog;
+    state.rewind_from = rewind.fork;
+  });
+}
+
+Result<> Repair::resume_rewind() {
+  Control& control = folder_.control();
+  const Result<> listed = add_rewind_list(control, control.state().rewind_from, diverged_);
+  if (listed) return cut_log(folder_, primary_.history, false);
+  TRY(control.update([](ControlState& state) { state.unusable_because.clear(); }));
+  return fail(ErrorCode::kUnavailable, "it must resync: {}", listed.error().message);
 }
 
 // All that is shared if it is intact, or else what a new log would have to fetch again.
@@ -103,7 +127,7 @@ Result<std::optional<Repair::Stretch>> Repair::log_to_keep(const std::stop_token
 }
 
 // Parts the log from the pages. From here until finish(), only a resync repairs the folder.
-Result<> Repair::set_log_aside(std::optional<Stretch> kept) {
+Result<> Repair::set_log_aside(std::optional<Stretch> kept, Lsn new_start) {
   return folder_.reshaping([&]() -> Result<> {
     folder_.close_log();
     const Result<> marked = folder_.control().update([&](ControlState& state) {
@@ -122,7 +146,7 @@ Result<> Repair::set_log_aside(std::optional<Stretch> kept) {
       state.consistency_point = std::min(state.consistency_point, primary_.log_end);
     });
     TRY(marked);
-    if (!kept) TRY(Log::restart_closed(folder_.control(), plan_.log_from, primary_.history));
+    if (!kept) TRY(Log::restart_closed(folder_.control(), new_start, primary_.history));
     return folder_.open_log();
   });
 }
@@ -212,7 +236,7 @@ Result<> Repair::finish() {
   Log& log = folder_.log();
   const Lsn replay_start = std::min(copied_.replay_start, log.flushed().get());
   log.saved().raise(replay_start);
-  return folder_.control().update([&](ControlState& state) {
+  TRY(folder_.control().update([&](ControlState& state) {
     if (plan_.pages == PagesToCopy::kDiffering) {
       state.redo = state.ceiling = replay_start;
       state.patches.clear();
@@ -223,7 +247,10 @@ Result<> Repair::finish() {
     state.condition = Condition::kSound;
     state.consistency_point = std::max(state.consistency_point, copied_.consistency_point);
     state.page_count = copied_.page_count;
-  });
+    state.unusable_because.clear();
+  }));
+  remove_rewind_list(folder_.control());
+  return {};
 }
 
 Result<> cut_log(DataFolder& folder, const History& history, bool keep_discarded) {

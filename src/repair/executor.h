@@ -44,7 +44,10 @@ class Repair {
   };
 
   [[nodiscard]] Result<std::optional<Stretch>> log_to_keep(const std::stop_token& stop) const;
-  [[nodiscard]] Result<> set_log_aside(std::optional<Stretch> kept);
+  [[nodiscard]] Result<> cut_before_rewind();
+  [[nodiscard]] Result<> resume_rewind();
+  // A log that is not kept starts anew at `new_start`.
+  [[nodiscard]] Result<> set_log_aside(std::optional<Stretch> kept, Lsn new_start);
   [[nodiscard]] Result<> take_back_beside_log(Sources sources, const std::stop_token& stop);
   [[nodiscard]] Result<> resync(Sources sources, const std::stop_token& stop);
   [[nodiscard]] Result<CopyStart> begin_copy(Sources sources, Lsn at_least);

@@ -79,13 +79,25 @@ bool mark_holds(const RepairFacts& facts) {
          facts.primary.history.timeline_until(mark->newest) == mark->timeline;
 }
 
+// Its stored list still names every page that differs, unless saved changes were given up since.
+bool resumes_rewind(const RepairFacts& facts) {
+  const ControlState& state = facts.state;
+  return state.condition == Condition::kResyncing && state.unusable_because == kRewindsBesideLog &&
+         facts.log_end && facts.resync == ResyncCause::kNone && fork_of(facts) >= state.rewind_from &&
+         state.history.newest().number >=
+             std::max({facts.lossy_timeline, facts.restored_timeline, facts.rollback_timeline});
+}
+
 RepairPlan plan_at_once(const RepairFacts& facts) {
   const PrimaryFacts& primary = facts.primary;
   const Lsn end = facts.log_end.value_or(Lsn());
   const Lsn fork = fork_of(facts);
   RepairPlan plan{.fork = fork, .cuts = end > fork};
   plan.predates_restore = facts.state.history.newest().number < facts.restored_timeline;
-  if (plan.predates_restore || needs_resync(facts)) {
+  if (resumes_rewind(facts)) {
+    plan.pages = PagesToCopy::kDiverged;
+    plan.log_first = plan.resumes = true;
+  } else if (plan.predates_restore || needs_resync(facts)) {
     plan.pages = PagesToCopy::kDiffering;
     plan.log_first = true;
     // The primary may need this very node to get its timeline recorded, and counts on any that can adopt its

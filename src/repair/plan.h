@@ -60,11 +60,16 @@ struct RepairPlan {
   // A restore leaves free pages blank, so its pages take no log from before it, and must not mix with these.
   bool predates_restore = false;
   bool follows_rollback = false;  // The rewind goes by page versions too.
-  bool resumes = false;           // The pages before the resync's mark are valid under the primary's history.
+  // A resync: the pages before its mark are valid under the primary's history. A rewind: its log is cut
+  // already.
+  bool resumes = false;
   bool waits_for_record = false;  // Nothing may be done before the primary's timeline is recorded.
   Lsn log_from;                   // Where a new log starts at the latest.
   CatchUpCosts costs;             // Where both were weighed.
 };
+
+// The reason in the control file of a node that says `resyncing` only since its rewind cut the log first.
+inline constexpr std::string_view kRewindsBesideLog = "its rewind has not finished";
 
 // Plan again after each repair, until no pages are to be copied.
 [[nodiscard]] RepairPlan plan_repair(const RepairFacts& facts);

@@ -54,7 +54,8 @@ RewindPlan plan_of(const DivergedLog& diverged) {
 }  // namespace
 
 bool patches_diverged(const ControlState& state, Lsn fork) {
-  return std::ranges::any_of(state.patches, [&](const PatchFile& file) { return file.reach > fork; });
+  return state.redo > fork ||
+         std::ranges::any_of(state.patches, [&](const PatchFile& file) { return file.reach > fork; });
 }
 
 Result<RewindPlan> plan_rewind(Control& control, Log& log, const History& target, Fork kind) {

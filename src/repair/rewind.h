@@ -35,7 +35,9 @@ struct RewindPlan {
   std::vector<PageId> pages;  // Changed past the fork and possibly on disk; sorted.
 };
 
-// Patches hold only saved changes, so this takes an operator who accepted data loss.
+// Whether a rewind must copy the patched pages, and drop the patches. They belong to their redo pointer, so
+// they go whenever that goes back, as it does if the log starts anew. It takes a rollback or an accepted
+// loss.
 [[nodiscard]] bool patches_diverged(const ControlState& state, Lsn fork);
 
 // After a failover, the node's log tells the pages and the lost commits. After a rollback, see pages_past.h.

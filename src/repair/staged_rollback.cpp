@@ -19,6 +19,13 @@ Path folder_in(const Path& data_dir) { return data_dir / data_folder::kRollback;
 Path pages_in(const Path& data_dir) { return folder_in(data_dir) / "pages"; }
 Path plan_in(const Path& data_dir) { return folder_in(data_dir) / "plan"; }
 
+Result<> give_up_room(const Path& data_dir) {
+  const Path room = data_dir / data_folder::kRollbackRoom;
+  if (!path_exists(room)) return {};
+  TRY(remove_file(room));
+  return sync_directory(room.parent_path());
+}
+
 // As much of a source as PageCopier::take_back() uses.
 class StagedPages final : public PageSource {
  public:
@@ -136,6 +143,22 @@ Result<> StagedRollback::store_pages(const Path& data_dir, const ReadPages& read
   return file.sync();
 }
 
+Result<> StagedRollback::require_room_for(const Path& data_dir, PagesToPlace pages) {
+  const Path places = data_dir / data_folder::kPages;
+  const bool one_disk = &TRY(File::open(data_dir)).device() == &TRY(File::open(places)).device();
+  TRY(require_room(data_dir, pages.count * kPageBytes + (one_disk ? pages.new_bytes : 0)));
+  return require_room(places, pages.new_bytes);
+}
+
+Result<> StagedRollback::take_room(Control& control) const {
+  const auto files = TRY(PageFiles::open(control, control.state().page_count, Urgency::kCatchingUp));
+  const std::uint64_t bytes = TRY(bytes_to_place(*files, pages));
+  TRY(require_room_for(control.data_dir(), {pages.size(), bytes}));
+  if (bytes == 0) return {};
+  return TRY(File::open(control.data_dir() / data_folder::kRollbackRoom, {.create = true}))
+      .allocate(0, bytes);
+}
+
 Result<> StagedRollback::store_plan(const Path& data_dir, const Discarded& discarded) const {
   TRY(write_discarded(folder_in(data_dir), discarded));
   Bytes payload;
@@ -159,6 +182,7 @@ Result<std::optional<StagedRollback>> StagedRollback::find(const Path& data_dir)
 }
 
 Result<> StagedRollback::remove(const Path& data_dir) {
+  TRY(give_up_room(data_dir));
   if (!path_exists(folder_in(data_dir))) return {};
   TRY(remove_file(plan_in(data_dir)));
   TRY(sync_directory(folder_in(data_dir)));
@@ -179,6 +203,7 @@ Result<> StagedRollback::apply(DataFolder& folder, CopyProgress& progress,
     state.unusable_because = kUnfinished;
   }));
   TRY(fault_point("rollback.marked"));
+  TRY(give_up_room(control.data_dir()));
   TRY(put_pages_back(*this, control, progress, stop));
   TRY(fault_point("rollback.pages_back"));
   TRY(folder.reshaping([&] { return begin_timeline(history, folder); }));

@@ -2,10 +2,12 @@
 //
 //   rollback/pages = the pages as they were at the target, in the order of their numbers
 //   rollback/plan  = the new history, and those numbers. It is written last.
+//   pages/rollback-room = disk space that is given up just before those pages take it
 #pragma once
 
 #include <optional>
 
+#include "pages/room.h"
 #include "repair/data_folder.h"
 #include "repair/rewind.h"
 
@@ -22,6 +24,10 @@ struct StagedRollback {
   // Stores what `read` gives for `pages`, in batches of `memory_bytes`, and notes which are blank.
   [[nodiscard]] Result<> store_pages(const Path& data_dir, const ReadPages& read, std::uint64_t memory_bytes,
                                      CopyProgress& progress);
+  // Refuses unless the pages fit twice: staged, and in their places. It holds the room for the latter.
+  [[nodiscard]] Result<> take_room(Control& control) const;
+  // The same refusal, for a dry run.
+  [[nodiscard]] static Result<> require_room_for(const Path& data_dir, PagesToPlace pages);
   // From here on, find() gives it.
   [[nodiscard]] Result<> store_plan(const Path& data_dir, const Discarded& discarded) const;
 

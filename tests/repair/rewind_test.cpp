@@ -343,6 +343,26 @@ TEST_F(RewindWithPatches, AnAcceptedLossOfSavedChangesTakesTheirPatchesAway) {
   expect_it_rejoins();
 }
 
+// Its log past the target edits no page, so no patch reaches past it. All before the log's end is deleted.
+class IdleThroughARollback : public RewindWithPatches, public testing::WithParamInterface<bool> {};
+
+TEST_P(IdleThroughARollback, LosesNothingThatItsPatchesHeld) {
+  lose_the_old_primary();
+  const Lsn end = old_.log->append(RecordKind::kRestorePoint, "after the target");
+  ASSERT_TRUE(old_.log->flushed().wait(end));
+  old_.close();
+  must(must(Control::open(old_.dir.path()))->update([&](ControlState& state) {
+    state.log_start = state.redo = state.ceiling = end;
+  }));
+  old_.open_log();
+  ASSERT_TRUE(next_.log->saved().wait(next_.log->end()));
+  must(repair(old_, next_, progress_,
+              {.starved = GetParam(), .rollback_timeline = next_.log->history().newest().number}));
+  expect_it_rejoins();
+}
+
+INSTANTIATE_TEST_SUITE_P(StarvedOrNot, IdleThroughARollback, testing::Bool());
+
 TEST_F(RewindWithPatches, AResyncTakesThemAway) {
   lose_the_old_primary();
   old_.log.reset();
@@ -437,6 +457,43 @@ TEST_F(Rewind, ForAStarvedPrimaryTheLogIsCutBeforeThePagesAreCopied) {
   EXPECT_GT(progress_.bytes_copied, 0);
   EXPECT_EQ(must(read_discarded(old_.dir.path())).commits.size(), 1);
   expect_it_rejoins(next_);
+}
+
+class InterruptedAfterItsCut : public Rewind {
+ protected:
+  void SetUp() override {
+    diverge();
+    {
+      const ArmedFault stop("pages.write", [] { return fail(ErrorCode::kIo, "stopped here"); });
+      ASSERT_FALSE(repair(old_, next_, progress_, {.starved = true}));
+    }
+    old_.close();
+    old_.open_log();
+    next_.crash();
+    next_.lead();
+  }
+
+  // Gives whether that took a resync.
+  Result<bool> try_again(Circumstances circumstances = {}) {
+    bool resynced = false;
+    const ArmedFault watch("resync.marked", [&] { return resynced = true, Result<>(); });
+    TRY(repair(old_, next_, progress_, circumstances));
+    EXPECT_EQ(old_.control->state().unusable_because, "");
+    expect_it_rejoins(next_);
+    return resynced;
+  }
+};
+
+TEST_F(InterruptedAfterItsCut, ARewindStaysOne) { EXPECT_FALSE(must(try_again())); }
+
+TEST_F(InterruptedAfterItsCut, ItResyncsIfTheShardWasRolledBackSince) {
+  EXPECT_TRUE(must(try_again({.rollback_timeline = next_.log->history().newest().number})));
+}
+
+TEST_F(InterruptedAfterItsCut, ItResyncsIfItsListIsLost) {
+  must(remove_file(old_.dir.path() / "rewind-pages"));
+  EXPECT_TRUE(fails_with(try_again(), ErrorCode::kUnavailable));
+  EXPECT_TRUE(must(try_again()));
 }
 
 // Counts its reads, and fails from one of them on.

@@ -49,6 +49,7 @@ Result<> Storage::open_log() {
   if (log_) return {};
   log_ = TRY(Log::open(*control_, log_options(config_)));
   shard_hold_ = log_->retention().hold_all("the other members");
+  needed_by_members_ = std::min(needed_by_members(), log_->end());  // It may have been stored before a cut.
   log_lender_.offer(*log_);
   return {};
 }
@@ -71,8 +72,11 @@ Result<> Storage::reshaping(const std::function<Result<>()>& work) {
   describe_locked(before);
   frozen_ = std::move(before);
   lock.unlock();
+  const History history = control_->state().history;
   Result<> outcome = work();
   lock.lock();
+  // What the members had past the fork was of another history.
+  needed_by_members_ = std::min(needed_by_members(), history.fork_from(control_->state().history));
   frozen_.reset();
   return outcome;
 }

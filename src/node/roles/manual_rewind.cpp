@@ -38,7 +38,7 @@ Result<RewindSummary> summarise(const RepairPlan& plan, Storage& storage, const 
       .source = primary.name,
       .fork = plan.fork,
       .discarded_log_bytes = storage.log().end().bytes_since(storage.log().history().fork_from(target))};
-  if (plan.pages == PagesToCopy::kDiverged)
+  if (plan.pages == PagesToCopy::kDiverged && !plan.resumes)
     summary.pages = TRY(plan_rewind(storage.control(), storage.log(), target, fork_kind(plan))).pages.size();
   return summary;
 }

@@ -4,6 +4,7 @@
 #include "node/roles/copies.h"
 #include "node/roles/identity.h"
 #include "node/roles/leader.h"
+#include "node/roles/rollback.h"
 #include "node/roles/shared_origin.h"
 #include "node/watches/disk_trial.h"
 #include "node/watches/processor_trial.h"
@@ -80,6 +81,9 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
       leader->stop_writes(std::string(message.payload));
       return Bytes();
     }
+    case Request::kRoomToGoBack:
+      TRY(require_room_to_follow(service, links.config, Decoder(message.payload).get<Lsn>()));
+      return Bytes();
     case Request::kTryDisk: {
       Decoder in(message.payload);
       const Path folder = folder_on(in.get<Resource>(), links.config.data_dir);

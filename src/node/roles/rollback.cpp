@@ -25,6 +25,8 @@ namespace {
 
 constexpr Duration kLongestDecision = 1min;  // Writes are stopped meanwhile.
 constexpr Duration kLongestClaim = 5s;
+constexpr Duration kLongestCount = 20s;  // Of a member's changed pages.
+constexpr std::uint64_t kStagedAtOnceBytes = 64 * kMiB;
 constexpr Duration kLookGap = 10ms;
 constexpr Duration kAskGap = 1s;
 
@@ -43,6 +45,26 @@ Result<> require_no_restore_since(Lsn position, const History& history, const Sh
                 "it, and use `tideline restore --reuse` and `tideline rollback NODE`");
   }
   return {};
+}
+
+Result<> naming_short_node(const std::string& name, Result<> room) {
+  if (room || room.error().code != ErrorCode::kDiskFull) return room;
+  return fail(ErrorCode::kDiskFull, "{} has no room for this rollback: {}. Make room, and retry", name,
+              room.error().message);
+}
+
+// One that is away, or of 0.5.0, cannot tell.
+Result<> require_room_on_others(Links& links, const RollbackRequest& request, Lsn fork,
+                                const std::stop_token& stop) {
+  const std::vector<Member> members = links.records.known()->members;
+  return parallel_for("rollback-room", members.size(), members.size(), [&](std::size_t index) -> Result<> {
+    const Member& member = members[index];
+    if (member.name == links.config.name || std::ranges::count(request.lost, member.name) > 0) return {};
+    const Result<Bytes> answer =
+        links.peers->call(member, Request::kRoomToGoBack, bytes_of(fork), now() + kLongestCount, stop);
+    if (answer || answer.error().code != ErrorCode::kDiskFull) return {};
+    return naming_short_node(member.name, fail(answer.error()));
+  });
 }
 
 Result<repo::RestorePlan> make_plan(Standing& standing, Links& links, const RollbackRequest& request,
@@ -101,6 +123,7 @@ class Preparation {
       progress.bytes_total = total;
     });
     TRY(given_up.read(TRY(archive(stop)), stop));
+    TRY(require_room_on_others(links_, request_, fork_of(storage_.log().history(), plan_), stop));
     TRY(given_up.read_on(TRY(archive(stop)), stop));  // So that little is left for after writes have stopped.
     if (!request_.accept_data_loss) TRY(given_up.found.require_all_read());
     return decide(given_up, TimeLimit(kLongestDecision, stop).token());
@@ -129,14 +152,17 @@ class Preparation {
     TRY(add_edited_pages(*repo::read_archive(repository_, plan_.archive_history, stop),
                          std::min(fork, control.state().redo), plan_.target, staged_.pages));
     summary_.pages = staged_.pages.size();
+    TRY(naming_short_node(config_.name, staged_.take_room(control)));
 
-    const auto past = TRY(repo::PastPages::open(repository_, repo::PastMoment::of(plan_),
-                                                {config_.data_dir / data_folder::kRestoreScratch}, stop));
+    // A fill may be using the data folder's own.
+    const Path scratch = config_.data_dir / data_folder::kRollback / data_folder::kRestoreScratch;
+    const auto past = TRY(repo::PastPages::open(repository_, repo::PastMoment::of(plan_), {scratch}, stop));
     staged_.backed_up_pages = past->backed_up_pages();
     const auto read = [&](std::span<const PageId> pages, ByteSpan into) {
       return past->read(pages, into, stop);
     };
-    return staged_.store_pages(config_.data_dir, read, config_.cache_size, progress);
+    return staged_.store_pages(config_.data_dir, read, std::min(config_.cache_size, kStagedAtOnceBytes),
+                               progress);
   }
 
   // A primary that misses this node's answers goes on, so it may have to be asked again.
@@ -188,6 +214,7 @@ class Preparation {
       const ShardRecord next =
           TRY(with_rollback(record, config_.name, timeline, request_.lost, all_archived));
       TRY(give_notice(links_, record, next, stop, [this] { return request_.lost; }));
+      if (stop.stop_requested()) return fail(ErrorCode::kStopped, "it was interrupted");
       const Result<ShardRecord> swapped = links_.records.swap(next, stop);
       if (swapped) return fault_point("rollback.after_record");
       if (swapped.error().code != ErrorCode::kConflict) return fail(swapped.error());
@@ -261,8 +288,10 @@ Result<RollbackSummary> roll_back(Storage& storage, Standing& standing, Links& l
     const auto instance = service.serving.borrow();
     if (!instance) return fail(ErrorCode::kUnavailable, "{} does not serve", links.config.name);
     const Lsn fork = fork_of(standing.report().history, plan);
-    for (const PageRange& range : TRY(instance->cache().source().changed_since(fork)))
-      summary.pages += range.count;
+    const PagesToPlace pages = TRY(pages_to_place(instance->cache(), fork));
+    summary.pages = pages.count;
+    TRY(naming_short_node(links.config.name, StagedRollback::require_room_for(links.config.data_dir, pages)));
+    TRY(require_room_on_others(links, request, fork, EitherStop(stop, instance.recalled()).token()));
     return summary;
   }
 
@@ -298,6 +327,13 @@ Result<RollbackSummary> roll_back(Storage& storage, Standing& standing, Links& l
     return summary;
   if (prepared) return fail(ErrorCode::kConflict, "the rollback was overtaken; see `tideline status`");
   return fail(prepared.error().context("the shard was not rolled back"));
+}
+
+Result<> require_room_to_follow(Service& service, const Config& config, Lsn fork) {
+  const auto instance = service.replaying.borrow();
+  if (!instance) return fail(ErrorCode::kUnavailable, "the pages of {} are closed", config.name);
+  return require_room(config.data_dir / data_folder::kPages,
+                      TRY(pages_to_place(instance->cache(), fork)).new_bytes);
 }
 
 Result<> settle_rollback(Storage& storage, Standing& standing, Links& links, Repairs& repairs) {

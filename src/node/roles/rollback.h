@@ -12,6 +12,9 @@ namespace tideline {
                                                 Service& service, Repairs& repairs,
                                                 const RollbackRequest& request, const std::stop_token& stop);
 
+// On any other member: kDiskFull if it could not take its pages back to `fork`.
+[[nodiscard]] Result<> require_room_to_follow(Service& service, const Config& config, Lsn fork);
+
 // On the role thread, before each turn: finishes a rollback that this node has staged, or drops it for good.
 [[nodiscard]] Result<> settle_rollback(Storage& storage, Standing& standing, Links& links, Repairs& repairs);
 

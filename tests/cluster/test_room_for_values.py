@@ -1,0 +1,56 @@
+"""Values of a few KiB on small disks. Each takes a whole page once it is copied. Mounting takes root."""
+
+import psycopg
+import pytest
+from harness import STEADY, eventually
+
+TABLE = "CREATE TABLE docs (id int PRIMARY KEY, body text)"
+
+
+def is_admitted(shard, statement):
+    try:
+        shard.sql(statement)
+    except psycopg.errors.DiskFull:
+        return False
+    return True
+
+
+def insist(shard, statement):
+    eventually("there is room", lambda: is_admitted(shard, statement))
+
+
+def adding(first, count):
+    ids = f"generate_series({first}, {first + count - 1})"
+    return f"INSERT INTO docs SELECT id, repeat(md5(id::text), 94) FROM {ids} id"
+
+
+def on_small_disk(mount, folder, node, megabytes):
+    disk = mount(folder / "disk", "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs")
+    return f"{node}.data_dir={disk}/data"
+
+
+def test_deleting_every_other_value_makes_room(mount, folder, new_shard):
+    shard = new_shard().up(standbys=0, settings=[on_small_disk(mount, folder, "n1", 128), "redo_time=1s"])
+    shard.sql(TABLE)
+    # In all they are more than the disk holds.
+    for first in range(0, 44_000, 500):
+        insist(shard, adding(first, 500))
+        insist(shard, f"DELETE FROM docs WHERE id >= {first} AND id % 2 = 0")
+    assert shard.sql("SELECT count(*) FROM docs WHERE body = repeat(md5(id::text), 94)") == [(22_000,)]
+
+
+@pytest.mark.parametrize(("short", "megabytes"), [("n3", 128), ("n2", 88)])
+def test_a_rollback_is_refused_unless_every_node_has_room(mount, folder, new_shard, short, megabytes):
+    shard = new_shard().up(settings=[STEADY, on_small_disk(mount, folder, short, megabytes), "redo_time=1s"])
+    shard.sql(TABLE)
+    shard.run("backup", "create")
+    shard.run("restore-point", "good")
+    for first in range(0, 8000, 500):
+        insist(shard, adding(first, 500))
+        shard.await_replay()
+    eventually("the places are holes", lambda: (shard.node(short).get("data_bytes") or 1 << 30) < 48 << 20)
+    for how in ("--dry-run", "--yes"):
+        done = shard.heard("rollback", "n3", "--to-name", "good", how)
+        assert done.returncode == 1 and f"{short} has no room" in done.stderr, done
+    insist(shard, adding(8000, 1))
+    assert shard.sql("SELECT count(*) FROM docs") == [(8001,)]
