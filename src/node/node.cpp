@@ -196,7 +196,7 @@ class RunningNode final : public Node {
       return change_record([&](ShardRecord& record) { return record.remove_member(name); });
     };
     const auto leader = service_.leader.borrow();
-    if (!leader) TRY(check_before_removal(standing_, links_));
+    if (!leader) TRY(check_before_removal(standing_, links_, name));
     if (!leader || name == config_.name) return remove();
     return leader->sync_keeper().without(name, remove, leader.recalled());
   }

@@ -24,16 +24,9 @@ std::string way_past_witnesses(const Names& silent) {
                      silent.size() == 1 ? "" : ", or the same for another");
 }
 
-std::string way_past_doubt(const ShardRecord& record, const Names& unheard) {
+std::string way_past_doubt(const Names& unheard) {
   if (unheard.size() == 1) return way_past_witnesses(unheard);
-  // Only a primary can remove the others.
-  Names removable = unheard;
-  std::erase_if(removable,
-                [&](const std::string& name) { return name == record.primary || record.is_sync(name); });
-  if (removable.empty())
-    return "start one of them, or if they are lost for good, run `tideline failover --accept-data-loss`";
-  return fmt::format("start one of them, or if {} is lost for good, remove it with `tideline node remove`",
-                     fmt::join(removable, " or "));
+  return "start one of them, or if they are lost for good, run `tideline failover --accept-data-loss`";
 }
 
 std::string way_to_repair(const std::string& node, std::size_t members) {

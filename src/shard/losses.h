@@ -19,8 +19,8 @@ struct Losses {
 
 // How an operator ends a wait for members that are lost for good: for one more witness of a notice,
 [[nodiscard]] std::string way_past_witnesses(const Names& silent);
-// and for those who could show that `record` is old.
-[[nodiscard]] std::string way_past_doubt(const ShardRecord& record, const Names& unheard);
+// and for those who could show that the record is old. Any two of them may have saved a write.
+[[nodiscard]] std::string way_past_doubt(const Names& unheard);
 
 // How an operator repairs an unusable node, in a shard of so many `members`.
 [[nodiscard]] std::string way_to_repair(const std::string& node, std::size_t members);

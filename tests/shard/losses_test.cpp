@@ -29,14 +29,9 @@ std::vector<NodeReport> one_log(const History& history, std::uint64_t end) {
   return {{.name = "n2", .history = history, .end = Lsn(end)}};
 }
 
-TEST(WayPast, OffersToRemoveOnlyWhatCanGoWithoutAPrimary) {
-  ShardRecord record = on(kFirst);
-  record.primary = "n1";
-  record.sync_set = {"n2", "n3"};
-  EXPECT_THAT(way_past_doubt(record, {"n2", "n3"}), HasSubstr("--accept-data-loss"));
-  EXPECT_THAT(way_past_doubt(record, {"n1", "n4"}), HasSubstr("if n4 is lost for good, remove it"));
-  for (const char* name : {"n1", "n2", "n3"}) EXPECT_FALSE(record.remove_member(name));
-  EXPECT_TRUE(record.remove_member("n4"));
+TEST(WayPast, TwoSilentMembersNeedTheLossAccepted) {
+  EXPECT_THAT(way_past_doubt({"n4"}), HasSubstr("--without n4"));
+  EXPECT_THAT(way_past_doubt({"n1", "n4"}), HasSubstr("--accept-data-loss"));
 }
 
 TEST(Losses, EachUnheardMemberMustBeNamed) {

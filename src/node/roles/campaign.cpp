@@ -228,8 +228,7 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
     known.push_back(archive.as_report());
     if (!losses.repository) TRY(check_keeps_rollback(record, probed, archive));
   } else {
-    TRY(check_record_is_current(standing, links, record, probed, Proof::kWitness, standing.stopping(),
-                                losses.members));
+    TRY(check_record_is_current(standing, links, record, probed, standing.stopping(), losses.members));
   }
   ShardRecord claim = with_claim(record, links.config.name, known, random_id());
   // It is part of the claim, since followers cut their logs before the timeline is recorded.

@@ -205,8 +205,7 @@ Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links, cons
                     .log_end = tip_of(record, best).end,
                     .best_owner = best.name};
   if (plan.silent.empty()) {
-    const Result<> current =
-        check_record_is_current(standing, links, record, reports, Proof::kWitness, stop, lost);
+    const Result<> current = check_record_is_current(standing, links, record, reports, stop, lost);
     if (!current && current.error().code == ErrorCode::kUnavailable)
       plan.silent = plan.unheard.empty() ? Names{"a newer copy of " + best.name} : plan.unheard;
   }
@@ -230,15 +229,21 @@ Result<> force_failover(Standing& standing, Links& links, const std::optional<Lo
   return take_over(standing, links, Mandate::kAcceptDataLoss, *accepted);
 }
 
-Result<> check_before_removal(Standing& standing, Links& links) {
+Result<> check_before_removal(Standing& standing, Links& links, const std::string& name) {
   if (!links.joined)
     return fail(ErrorCode::kUnavailable, "{} has not joined its shard yet", links.config.name);
   const std::stop_token stop = standing.stopping();
   const ShardRecord record = TRY(links.records.refresh(stop));
-  return check_record_is_current(
-      standing, links, record,
-      probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop),
-      Proof::kNoneAgainst, stop);
+  const std::vector<NodeReport> reports =
+      probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop);
+  // The check below is for elections, which do not get that far while a log is missing.
+  if (const Names needed = still_needed(record, reports, {name}); !needed.empty()) {
+    return fail(ErrorCode::kUnavailable,
+                "without {0}, nothing shows that {1} holds no saved write. Start {0}, or if that is lost for "
+                "good, run `tideline failover --accept-data-loss`",
+                fmt::join(needed, " and "), name);
+  }
+  return check_record_is_current(standing, links, record, reports, stop, {name});
 }
 
 }  // namespace tideline

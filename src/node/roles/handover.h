@@ -28,7 +28,7 @@ void record_stop(Storage& storage, Standing& standing, Links& links, std::option
                                       const Losses& lost);
 
 // On a standby. Removing the members that an election doubts must not be a way around that doubt.
-[[nodiscard]] Result<> check_before_removal(Standing& standing, Links& links);
+[[nodiscard]] Result<> check_before_removal(Standing& standing, Links& links, const std::string& name);
 
 // The error for an operation that needs the primary.
 [[nodiscard]] Error not_primary(const Links& links);

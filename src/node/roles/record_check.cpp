@@ -40,7 +40,7 @@ Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt,
               "waiting for {}{}, since nothing else shows that etcd has not gone back in time; {}",
               fmt::join(unheard, " and "),
               doubt == Doubt::kUnlessWitnessed && !seen ? ", or for the repository" : "",
-              way_past_doubt(record, unheard));
+              way_past_doubt(unheard));
 }
 
 // Nothing tells an older copy of a single node's disk from the newest, but the archive.
@@ -117,9 +117,9 @@ Result<> check_against_members(const ShardRecord& record, Reports probed) {
 }
 
 Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record, Reports probed,
-                                 Proof proof, const std::stop_token& stop, const Names& lost) {
+                                 const std::stop_token& stop, const Names& lost) {
   TRY(check_against_members(record, probed));
-  if (lost.size() == 1 && lost == unheard_members(record, probed)) proof = Proof::kNoneAgainst;
+  const bool needs_witness = lost.size() != 1 || lost != unheard_members(record, probed);
   if (!still_needed(record, probed, lost).empty()) return {};  // The record claims nothing of these logs.
   // `recover-etcd` has heard everyone, and an operator has given up the rest.
   if (record.lossy_timeline > record.timeline.number && unheard_members(record, probed).empty()) return {};
@@ -130,7 +130,7 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
   if (!archive.is_ahead_of(record, probed)) {
     const Doubt doubt = doubt_here(links, record, probed, stop);
     if (doubt == Doubt::kNone && lost.empty()) return {};
-    if (proof == Proof::kWitness) TRY(require_no_stray_copy(links, record));
+    if (needs_witness) TRY(require_no_stray_copy(links, record));
     const bool sole_witness =
         record.members.size() == 1 ||
         (doubt == Doubt::kUnlessWitnessed && std::ranges::none_of(probed, &NodeReport::monitors_record));
@@ -139,7 +139,7 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
     const Glances glances = glance_at_archives(links, record, standing.report().history, patience, stop);
     const std::optional<Glance>& seen = glances.first;
     const auto witness = [&](Reports reports) {
-      if (proof != Proof::kWitness) return Result<>();
+      if (!needs_witness) return Result<>();
       if (record.members.size() == 1 && (!seen || seen->unsure))
         return require_archive(links, record, reports.front(), seen, stop);
       return require_witness(record, reports, doubt, seen);

@@ -10,16 +10,10 @@ namespace tideline {
 // Fails if a member has seen a later record.
 [[nodiscard]] Result<> check_against_members(const ShardRecord& record, Reports probed);
 
-// What a step needs, where unheard members may have saved writes that the record does not account for.
-enum class Proof : std::uint8_t {
-  kNoneAgainst,  // An operator has declared one of them lost.
-  kWitness,      // See Doubt.
-};
-
-// Also fails if the archive shows saved writes that no member in `probed` has, or for want of `proof`.
+// Also fails if the archive shows saved writes that no member in `probed` has, or if a Doubt remains.
 // If the only unheard member's disk is declared `lost`, no other can be an older one, and none is needed.
 [[nodiscard]] Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record,
-                                               Reports probed, Proof proof, const std::stop_token& stop,
+                                               Reports probed, const std::stop_token& stop,
                                                const Names& lost = {});
 
 // Whether the members that have not answered yet must be waited for, lest they pass for absent.

@@ -95,8 +95,7 @@ bool SyncKeeper::may_change(const ShardRecord& record, const std::stop_token& st
     // Having followed this node shows nothing.
     if (report.name != config_.name) report.trusted = report.monitors_record = false;
   }
-  const Proof proof = leaving().empty() ? Proof::kWitness : Proof::kNoneAgainst;
-  const Result<> current = check_record_is_current(standing_, links_, record, reports, proof, stop);
+  const Result<> current = check_record_is_current(standing_, links_, record, reports, stop, leaving());
   if (!current) hold_off(current.error());
   return current.has_value();
 }
