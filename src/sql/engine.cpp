@@ -97,6 +97,7 @@ class SqlEngine final : public Engine {
                    options_.helper_threads},
                   {watch_foreign_keys}} {
     services_.read_only = options_.read_only;
+    services_.sessions_may_write = options_.sessions_may_write;
   }
 
   Result<> bootstrap(const std::string& superuser, const std::string& verifier,

@@ -1,6 +1,7 @@
 // The SQL engine of one node: the catalog, and the sessions that share it.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -45,6 +46,8 @@ struct EngineOptions {
   std::size_t helper_threads = cpu_count() / 2;  // For long scans, of all sessions together.
   Duration slow_statement_time{};                // Longer ones are logged. Zero is never.
   bool read_only = false;                        // Sessions may write nothing, although the node leads.
+  // Set once a new primary has done its own work. Until then, sessions are a standby's. Null: at once.
+  const std::atomic<bool>* sessions_may_write = nullptr;
 
   Leadership leadership;  // Empty: there is nobody to ask.
   // See ddl/release_gate.h. Empty: there are no other nodes.

@@ -6,6 +6,7 @@
 #include "node/config/settings.h"
 #include "repair/damaged_pages.h"
 #include "replication/page_service.h"
+#include "runtime/fault.h"
 #include "tree/space.h"
 
 namespace tideline {
@@ -84,6 +85,7 @@ Result<> Instance::open_sql() {
   options.subscriber = &subscriptions_;
   options.temporary_dir = config_.data_dir / data_folder::kTemporary;
   options.read_only = links_.read_only;
+  options.sessions_may_write = &sessions_may_write_;
   options.commit_times = &commit_times_;
   options.slow_statement_time = config_.slow_statement_time;
   options.query_memory_bytes =
@@ -127,6 +129,7 @@ Result<> Instance::promote(LogSender& sender, const ShardRecord& record) {
   replayer_.reset();
   cache_->start_writing();
   TRY(database_.start_writing());
+  TRY(fault_point("promotion.before_bootstrap"));
   TRY(open_sql());
   const std::string verifier = ScramVerifier::from_password(config_.superuser_password.value).to_string();
   TRY(sql_->bootstrap(config_.superuser, verifier, record.id));

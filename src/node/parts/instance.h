@@ -58,6 +58,8 @@ class Instance {
 
   // Requires that replay has reached the log's end. `sender` must outlive this.
   [[nodiscard]] Result<> promote(LogSender& sender, const ShardRecord& record);
+  // After that, and after all else that a new primary does to its data.
+  void let_sessions_write() { sessions_may_write_ = true; }
   [[nodiscard]] bool promoted() const { return sender_.load() != nullptr; }
   // From any thread: fails every wait, now and later.
   void interrupt();
@@ -79,6 +81,7 @@ class Instance {
   const InstanceLinks links_;
   std::atomic<LogSender*> sender_ = nullptr;
   std::atomic<bool> refuses_writes_ = false;
+  std::atomic<bool> sessions_may_write_ = false;
   Histogram commit_times_;
   mutable Mutex mutex_;
   std::vector<PageId> noted_damage_;  // Guarded by mutex_.

@@ -107,8 +107,6 @@ Result<> Leader::run(const std::string& why, Order* order) {
   TRY(finish_replay(started));
 
   Instance& instance = *service_.instance();
-  // A standby's sessions stay, and can write from here on.
-  if (standing_.view().serving()) standing_.set_state(NodeState::kPrimary, reason);
   std::optional<OnStop<std::function<void()>>> interrupt;
   interrupt.emplace(turn_.stop, [&instance] { instance.interrupt(); });
   instance.database().set_standby_horizon(Lsn());
@@ -118,6 +116,9 @@ Result<> Leader::run(const std::string& why, Order* order) {
   if (!promoted && !mending_.mend_before_retry(instance.cache(), turn_.stop)) TRY(service_.check_instance());
   TRY(promoted);
   TRY(pass_given_numbers(config_.data_dir, log, instance.database(), turn_.stop));
+  // A standby's sessions stay, and can write from here on.
+  if (standing_.view().serving()) standing_.set_state(NodeState::kPrimary, reason);
+  instance.let_sessions_write();
   service_.clients->hold_logins({});
   TRY(fault_point("promotion.writable"));
   serve_copies(standing_, links_, service_);

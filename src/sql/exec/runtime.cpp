@@ -261,9 +261,9 @@ void Runtime::require_writable(std::string_view action) const {
   if (!is_read_only()) [[likely]]
     return;
   throw SqlError(sqlstate::kReadOnlyTransaction, "cannot execute {} in a read-only transaction", action)
-      .with_hint(reads_past() ? "RESET tideline.as_of, and begin a new transaction to write."
-                 : services.database.writable() ? ""
-                                                : "This node is a standby. Connect to the primary to write.");
+      .with_hint(reads_past()       ? "RESET tideline.as_of, and begin a new transaction to write."
+                 : services.leads() ? ""
+                                    : "This node is a standby. Connect to the primary to write.");
 }
 
 void Runtime::check_interrupts() {

@@ -46,11 +46,16 @@ struct Services {
   Workspace workspace;
   std::vector<RowListenerSource> row_listeners;   // Fixed before any statement is planned.
   std::atomic<bool> has_dropped_columns = false;  // Or had. Until then, ColumnEraser need not look.
-  bool read_only = false;                         // See EngineOptions.
+  bool read_only = false;                         // For these two, see EngineOptions.
+  const std::atomic<bool>* sessions_may_write = nullptr;
   std::shared_ptr<routine::Programs> programs = routine::make_programs(workspace.budget);
   AbandonedSchemas abandoned_schemas;
   std::shared_ptr<Exchange> exchange = make_exchange(workspace.budget);
   std::shared_ptr<StatementTotals> totals = make_statement_totals();
+
+  [[nodiscard]] bool leads() const {
+    return sessions_may_write != nullptr ? sessions_may_write->load() : database.writable();
+  }
 };
 
 // What BEGIN and SET TRANSACTION choose.
@@ -240,7 +245,7 @@ class Runtime final : public Environment {
   void set_setting(std::string_view name, std::string_view value, bool local) override {
     set(name, value, local);
   }
-  bool in_recovery() override { return !services.database.writable(); }
+  bool in_recovery() override { return !services.leads(); }
   std::int32_t backend_id() override { return static_cast<std::int32_t>(session_); }
   Runtime& session() override { return *this; }
 

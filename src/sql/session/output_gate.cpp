@@ -72,7 +72,8 @@ Result<> OutputGate::wait_until_confirmed() {
 }
 
 Result<> OutputGate::wait_for_proof() {
-  if (runtime_.in_recovery()) return wait_until_confirmed();  // A standby replays only what is saved.
+  // A standby replays only what is saved. One that is being promoted already has commits of its own.
+  if (!runtime_.services.database.writable()) return wait_until_confirmed();
   Log& log = runtime_.services.database.cache().log();
   std::optional<Waiting> sample;
   if (++releases_ % kWaitsPerSample == 0) {
