@@ -16,6 +16,7 @@ struct Flags {
   std::string old_name;
   std::string place;
   Settings node_settings;
+  bool accept_one_copy = false;
 };
 
 class Membership {
@@ -36,7 +37,8 @@ class Membership {
   Result<> remove() {
     const Survey survey = link_.survey();
     const NodeView* leaving = TRY(survey.require_member(flags_.old_name));
-    if (survey.nodes.size() == 2 && leaving != survey.primary()) TRY(confirm_one_copy());
+    if (survey.nodes.size() > 2 && is_sole_partner(survey, *leaving) && !leaves_only_barred(survey, *leaving))
+      TRY(confirm_one_zone());
     if (holds_election_up(survey, *leaving)) {
       const Losses gone{.members = {flags_.old_name}, .may_return = true};
       const Failover failover = TRY(plan_failover(link_, survey, {.losses = gone}));
@@ -77,14 +79,7 @@ class Membership {
                     "`tideline node unbar` for one meanwhile, or give the new node another name and address",
                     flags_.old_name);
       }
-      TRY(survey.nodes.size() == 2 ? confirm_one_copy() : confirm_one_zone());
-    }
-    if (goes_first && works && others_lack_pages(survey, old)) {
-      return fail(
-          ErrorCode::kConflict,
-          "{} would have to go first, and no other standby has all the data yet. Wait until one serves, "
-          "or give the new node another name and address",
-          flags_.old_name);
+      if (survey.nodes.size() > 2) TRY(confirm_one_zone());
     }
     const bool barred = survey.record && survey.record->is_barred(flags_.old_name);
     if (goes_first) TRY(release(flags_.old_name));
@@ -128,12 +123,6 @@ class Membership {
     return survey.record && survey.nodes.size() > 2 && all_other_standbys(survey, node, is_barred);
   }
 
-  static bool others_lack_pages(const Survey& survey, const NodeView& node) {
-    return all_other_standbys(survey, node, [](const NodeView& each) {
-      return each.state() == "resyncing" || each.state() == "unusable";
-    });
-  }
-
   // A node that is too slow to answer this command may well save writes.
   static bool streams(const Survey& survey, const NodeView& node) {
     const NodeView* primary = survey.primary();
@@ -143,14 +132,9 @@ class Membership {
     });
   }
 
-  Result<> confirm_one_copy() const {
-    note(fmt::format("{} is the last standby. Without it, a write is saved once one node alone has it.",
-                     flags_.old_name));
-    return can_ask() ? confirm("Remove it?") : Result<>();
-  }
-
   Result<> confirm_one_zone() const {
-    note(fmt::format("Without {}, writes are saved in one zone until the new node serves.", flags_.old_name));
+    note(fmt::format("Without {}, writes are saved in one zone until a node in another serves.",
+                     flags_.old_name));
     return can_ask() ? confirm("Remove it?") : Result<>();
   }
 
@@ -172,7 +156,8 @@ class Membership {
   Result<> set_barred(const std::string& name, bool barred) {
     const Survey survey = link_.survey();
     TRY(survey.require_member(name));
-    TRY(link_.call(TRY(best_to_ask(survey)), "member.bar", {{"name", name}, {"barred", barred}}));
+    TRY(link_.call(TRY(best_to_ask(survey)), "member.bar",
+                   {{"name", name}, {"barred", barred}, {"accept_one_copy", flags_.accept_one_copy}}));
     fmt::print("{} {}.\n", name, barred ? "will neither lead nor save writes" : "may lead and save writes");
     return {};
   }
@@ -292,7 +277,8 @@ class Membership {
   }
 
   Result<> release(const std::string& name) {
-    TRY(link_.call_with_progress(TRY(best_to_ask(link_.survey())), "member.remove", {{"name", name}}));
+    TRY(link_.call_with_progress(TRY(best_to_ask(link_.survey())), "member.remove",
+                                 {{"name", name}, {"accept_one_copy", flags_.accept_one_copy}}));
     TRY(remember_members(flags_.shard, link_));
     const auto& local = link_.local();
     if (!local || !local->check_node(name)) {
@@ -332,6 +318,7 @@ void add_member_commands(Command program) {
   };
   const std::string place_help = "NAME=HOST[:PORT][@ZONE]; in a local shard, NAME[@ZONE] or nothing";
   const std::string setting_help = "A setting for the new node";
+  const std::string one_copy_help = "Go on even if no other standby has all the data";
   Command node = program.add("node", "Add, remove, replace and bar replicas");
   node.add("add", "Register a replica, which then copies the data by itself",
            {"tideline node add --dir /var/tmp/shard",
@@ -342,11 +329,13 @@ void add_member_commands(Command program) {
       .run(runs(&Membership::add));
   node.add("remove", "Release a replica, and the log that it holds back", {"tideline node remove n4"})
       .option("NODE", flags.old_name, "The replica")
+      .flag("--accept-one-copy", flags.accept_one_copy, one_copy_help)
       .shard(flags.shard)
       .run(runs(&Membership::remove));
   node.add("bar", "Keep a replica from leading and out of the sync set, as for one in a far region",
            {"tideline node bar n5"})
       .option("NODE", flags.old_name, "The replica")
+      .flag("--accept-one-copy", flags.accept_one_copy, one_copy_help)
       .shard(flags.shard)
       .run(runs(&Membership::bar));
   node.add("unbar", "Let a barred replica lead and save writes again", {"tideline node unbar n5"})
@@ -359,6 +348,7 @@ void add_member_commands(Command program) {
       .option("NODE", flags.old_name, "The replica to go")
       .option("[NEW]", flags.place, place_help)
       .option("--node-set KEY=VALUE", flags.node_settings, setting_help)
+      .flag("--accept-one-copy", flags.accept_one_copy, one_copy_help)
       .shard(flags.shard)
       .run(runs(&Membership::replace));
   node.add("finish-upgrade", "Once all nodes are upgraded, end the way back and use the new formats",

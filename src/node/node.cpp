@@ -178,7 +178,9 @@ class RunningNode final : public Node {
       return {};
     });
   }
-  Result<> set_barred(const std::string& name, bool bar) override {
+  Result<> set_barred(const std::string& name, bool bar, bool accept_one_copy) override {
+    const std::scoped_lock lock(members_mutex_);
+    if (bar && !accept_one_copy) TRY(check_copies_without(standing_, links_, name));
     return change_record([&](ShardRecord& record) { return record.set_barred(name, bar); });
   }
   Result<> add_member(const Member& member, bool barred) override {
@@ -191,12 +193,18 @@ class RunningNode final : public Node {
       return links_.joined ? give_notice(links_, before, record, standing_.stopping()) : Result<>();
     });
   }
-  Result<> remove_member(const std::string& name) override {
+  Result<> remove_member(const std::string& name, bool accept_one_copy) override {
+    const std::scoped_lock lock(members_mutex_);
+    const bool was_member = TRY(links_.records.refresh(standing_.stopping())).member(name) != nullptr;
     const auto remove = [&] {
-      return change_record([&](ShardRecord& record) { return record.remove_member(name); });
+      return change_record([&](ShardRecord& record) {
+        // The last standby leaves together with its seat.
+        return was_member && record.member(name) == nullptr ? Result<>() : record.remove_member(name);
+      });
     };
     const auto leader = service_.leader.borrow();
     if (!leader) TRY(check_before_removal(standing_, links_, name));
+    if (!accept_one_copy) TRY(check_copies_without(standing_, links_, name));
     if (!leader || name == config_.name) return remove();
     return leader->sync_keeper().without(name, remove, leader.recalled());
   }
@@ -417,6 +425,7 @@ class RunningNode final : public Node {
   Task origin_duty_;
   SelfCheck self_check_;
   Mutex stop_mutex_;
+  Mutex members_mutex_;  // Two requests at once must not each count on the other's copy.
   Mutex switchover_mutex_;
   Mutex resync_mutex_;
   Task role_thread_;

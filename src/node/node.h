@@ -65,11 +65,12 @@ class Node {
   // Without `accepted`, it gives up no saved write.
   [[nodiscard]] virtual Result<> failover(const std::optional<Losses>& accepted, const Losses& lost) = 0;
 
-  // On any node. Removing a member of the sync set needs the primary.
+  // On any node. Removing a member of the sync set needs the primary. For `accept_one_copy`, see
+  // shard/whole_copies.h.
   [[nodiscard]] virtual Result<> set_paused(bool paused) = 0;
-  [[nodiscard]] virtual Result<> set_barred(const std::string& name, bool bar) = 0;
+  [[nodiscard]] virtual Result<> set_barred(const std::string& name, bool bar, bool accept_one_copy) = 0;
   [[nodiscard]] virtual Result<> add_member(const Member& member, bool barred) = 0;
-  [[nodiscard]] virtual Result<> remove_member(const std::string& name) = 0;
+  [[nodiscard]] virtual Result<> remove_member(const std::string& name, bool accept_one_copy) = 0;
   // After etcd lost or rolled back its data: writes the shard record anew from what the nodes know.
   // The members in `losses` leave the shard.
   [[nodiscard]] virtual Result<ShardRecord> recover_record(const Losses& losses, bool accept_data_loss) = 0;

@@ -218,7 +218,7 @@ def test_the_last_node_left_takes_writes_only_once_the_others_are_removed(shard)
     with pytest.raises(psycopg.OperationalError):
         shard.sql("SELECT 1", node="n3")
     for name in ("n1", "n2"):
-        shard.run("node", "remove", name)
+        shard.run("node", "remove", name, "--accept-one-copy")
     assert shard.primary() == "n3"
     assert shard.sql("SELECT id FROM payments ORDER BY id") == [(1,), (2,)]
 

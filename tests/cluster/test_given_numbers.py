@@ -37,6 +37,6 @@ def test_an_accepted_loss_gives_no_archived_number_again(shard):
     shard.await_state("n3", "catching_up")
     shard.run("failover", "--accept-data-loss")
     for name in ("n1", "n2"):
-        shard.run("node", "remove", name)
+        shard.run("node", "remove", name, "--accept-one-copy")
     assert shard.primary() == "n3"
     assert not given & set(shard.sql(DRAW.format("s")))

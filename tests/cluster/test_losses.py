@@ -47,7 +47,7 @@ def test_a_forced_failover_needs_the_archive_and_a_word_on_each_member(shard):
     assert "--without n2" in shard.refusal("failover", "--accept-data-loss", "--without", "n1")
     shard.run("failover", "--accept-data-loss")
     for name in ("n1", "n2"):
-        shard.run("node", "remove", name)
+        shard.run("node", "remove", name, "--accept-one-copy")
     assert shard.primary() == "n3"
     assert shard.sql(PAID) == [(1, 5)]
 
@@ -145,7 +145,7 @@ def test_a_forced_failover_does_not_take_a_lost_timeline_for_the_archives_end(sh
         (shard.dir / stream.name).rename(stream)
     shard.run("failover", "--accept-data-loss")
     for name in ("n1", "n2"):
-        shard.run("node", "remove", name)
+        shard.run("node", "remove", name, "--accept-one-copy")
     assert shard.primary() == "n3"
     assert shard.sql(PAID) == [(1, 5)]
 

@@ -56,7 +56,8 @@ def test_the_dead_standby_of_two_machines_is_replaced(machines):
     machines.run("node", "remove", "n3")
     machines.processes["n2", "serve"].kill()
     machines.await_state("n2", "down")
-    machines.add("n4", "replace", "n2")
+    assert "one disk" in machines.refusal("node", "replace", "n2", machines.place("n4"))
+    machines.add("n4", "replace", "--accept-one-copy", "n2")
     machines.await_sync_set("n4")
     machines.sql(PAY, [1])
 

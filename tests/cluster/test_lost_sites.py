@@ -65,7 +65,7 @@ def test_two_lost_holders_still_need_the_loss_accepted(shard):
     assert "--accept-data-loss" in shard.refusal("node", "remove", "n1")
     assert "sequences may give" in shard.run("failover", "--accept-data-loss").stderr.lower()
     for name in ("n1", "n2"):
-        shard.run("node", "remove", name)
+        shard.run("node", "remove", name, "--accept-one-copy")
     assert shard.sql(PAID, node=shard.primary()) == []
 
 

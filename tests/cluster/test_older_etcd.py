@@ -475,7 +475,7 @@ def test_a_lone_primary_restarts_before_its_new_standby_is_installed(machines):
     machines.run("node", "remove", "n3")
     machines.processes["n2", "serve"].kill()
     machines.await_state("n2", "down")
-    machines.run("node", "replace", "n2", machines.place("n4"))
+    machines.run("node", "replace", "n2", machines.place("n4"), "--accept-one-copy")
     machines.processes["n1", "serve"].kill()
     machines.processes["n1", "serve"].wait()
     machines.start("n1", "serve")
@@ -645,7 +645,7 @@ def test_its_own_etcd_witnesses_a_single_nodes_clean_stop_if_it_runs_on(folder, 
     machines.await_archive()
     machines.await_noted_etcd()
     for node in ("n3", "n2"):
-        machines.run("node", "remove", node)
+        machines.run("node", "remove", node, "--accept-one-copy")
     eventually("it knows of the archive", (machines.data("n1") / "archive-begun").exists)
     machines.processes["n1", "serve"].terminate()
     machines.processes["n1", "serve"].wait()

@@ -123,7 +123,7 @@ def test_the_survivor_of_two_nodes_can_be_made_to_go_on_alone(new_shard):
     shard.kill("n1")
     assert "--accept-data-loss" in shard.refusal("failover")
     shard.run("failover", "--accept-data-loss")
-    shard.run("node", "remove", "n1")
+    shard.run("node", "remove", "n1", "--accept-one-copy")
     assert shard.primary() == "n2"
     assert shard.sql("SELECT * FROM payments") == [(1, 5)]
 

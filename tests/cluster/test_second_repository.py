@@ -146,7 +146,7 @@ def test_a_forced_failover_takes_what_only_the_second_has(new_shard, folder, sec
         (folder / "unmounted").rename(folder / "far")
     shard.run("failover", "--accept-data-loss", *([] if second_returns else ["--without-second-repository"]))
     for name in others:
-        shard.run("node", "remove", name)
+        shard.run("node", "remove", name, "--accept-one-copy")
     assert shard.primary() == behind
     assert shard.sql(COUNT) == [(int(second_returns),)]
 

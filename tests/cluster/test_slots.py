@@ -470,7 +470,7 @@ def test_slots_are_lost_with_an_accepted_loss_of_data(steady_shard):
     shard.await_state("n3", "catching_up")
     shard.run("failover", "--accept-data-loss")
     for name in ("n1", "n2"):
-        shard.run("node", "remove", name)
+        shard.run("node", "remove", name, "--accept-one-copy")
     shard.primary()
     assert_lost_and_replaceable(shard)
 

@@ -108,7 +108,7 @@ def test_standbys_that_are_lost_together_can_be_removed(new_shard, letters):
     lost = [f"n{len(letters) - 1}", f"n{len(letters)}"]
     lose_together(shard, *lost)
     for name in lost:
-        shard.run("node", "remove", name)
+        shard.run("node", "remove", name, "--accept-one-copy")
     shard.await_state("n1", "primary")
     shard.sql("INSERT INTO payments VALUES (1, 5)")
 
@@ -116,7 +116,7 @@ def test_standbys_that_are_lost_together_can_be_removed(new_shard, letters):
 def test_a_standby_that_outlives_its_removed_partner_saves_writes_again(shard):
     shard.sql(Payments.TABLE)
     lose_together(shard, "n2", "n3")
-    shard.run("node", "remove", "n2")
+    shard.run("node", "remove", "n2", "--accept-one-copy")
     shard.run("cluster", "start", "n3")
     shard.await_state("n1", "primary")
     shard.sql("INSERT INTO payments VALUES (1, 5)")

@@ -65,7 +65,7 @@ def test_a_lone_primarys_machine_restarts_before_its_new_standby_is_installed(ma
     machines.run("node", "remove", "n3")
     machines.processes["n2", "serve"].kill()
     machines.await_state("n2", "down")
-    machines.run("node", "replace", "n2", machines.place("n4"))
+    machines.run("node", "replace", "n2", machines.place("n4"), "--accept-one-copy")
     machines.power_off("n1")
     machines.start("n1", "serve-etcd", "serve")
     eventually("a decision", lambda: machines.status()["primary"] or "for n4" in machines.reason("n1"))

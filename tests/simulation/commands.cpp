@@ -38,7 +38,7 @@ std::vector<Commands::Kind> Commands::kinds() {
      }},
     {"pause or resume", [](Host& host) { return run_on(host, [](Node& node) { return node.set_paused(dice().one_in(2)); }); }},
     {"bar or unbar", [this](Host& host) {
-       return run_on(shard_.primary(), [&host](Node& node) { return node.set_barred(host.config.name, dice().one_in(2)); });
+       return run_on(shard_.primary(), [&host](Node& node) { return node.set_barred(host.config.name, dice().one_in(2), true); });
      }},
     {"node add", [this](Host&) -> Result<> {
        if (additions_++ >= 2 || add_member() == nullptr) return fail(ErrorCode::kUnavailable, "not now");
@@ -85,7 +85,7 @@ Host* Commands::add_member() {
 Result<> Commands::remove_member(Host& host) {
   if (shard_.members().size() - removals_ <= 3) return fail(ErrorCode::kInvalid, "too few would be left");
   ++removals_;
-  return run_on(shard_.primary(), [&host](Node& node) { return node.remove_member(host.config.name); });
+  return run_on(shard_.primary(), [&host](Node& node) { return node.remove_member(host.config.name, true); });
 }
 
 bool Commands::resync_if_damaged(Host& host) {
@@ -102,7 +102,7 @@ bool Commands::undo_restrictions() {
   Host& via = *dice().pick(shard_.members());
   if (record.paused) (void)run_on(via, [](Node& node) { return node.set_paused(false); });
   for (const std::string& name : record.barred)
-    (void)run_on(via, [name](Node& node) { return node.set_barred(name, false); });
+    (void)run_on(via, [name](Node& node) { return node.set_barred(name, false, false); });
   return under_way_ == 0 && !record.paused && record.barred.empty();
 }
 

@@ -138,7 +138,7 @@ void Disasters::check_survivors(const std::vector<Host*>& survivors, const Names
     if (shard_.record().member(name) != nullptr)
       insist(
           "node remove", [primary = &shard_.primary()] { return primary; },
-          [name](Node& node) { return node.remove_member(name); });
+          [name](Node& node) { return node.remove_member(name, true); });
   }
   const Reach kept = shard_.ledger.saved();
   for (const Host* host : survivors) {

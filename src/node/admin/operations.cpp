@@ -191,10 +191,10 @@ constexpr auto kOperations = std::to_array<Entry>({
   {"resume", Kind::kChange, [](Node& node, const Json&, Stop) { return nothing(node.set_paused(false)); }},
   {"member.add", Kind::kLongWork, add_member},
   {"member.bar", Kind::kChange, [](Node& node, const Json& given, Stop) {
-     return nothing(node.set_barred(given.at("name"), given.at("barred")));
+     return nothing(node.set_barred(given.at("name"), given.at("barred"), given.value("accept_one_copy", false)));
    }},
   {"member.remove", Kind::kLongWork, [](Node& node, const Json& given, Stop) {
-     return nothing(node.remove_member(given.at("name")));
+     return nothing(node.remove_member(given.at("name"), given.value("accept_one_copy", false)));
    }},
   {"record.recover", Kind::kLongWork, recover_record},
   {"backup.start", Kind::kChange, [](Node& node, const Json& given, Stop) -> Result<Json> {

@@ -111,6 +111,8 @@ void SyncKeeper::hold_off(const Error& why) {
 bool SyncKeeper::swap(ShardRecord record, const std::stop_token& stop) {
   const ShardRecord before = record;
   if (!record_leadership(record, timeline_, standing_.self(), set_.wanted())) return false;
+  // Only a removal empties the set. In one swap, so that no failure leaves it saving alone beside a member.
+  if (set_.wanted().empty() && !record.remove_member(before.sync_set.front())) return false;
   if (const Result<> given = set_.in_doubt() ? Result<>() : give_notice(links_, before, record, stop);
       !given) {
     set_.aim_for(set_.recorded());
