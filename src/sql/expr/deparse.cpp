@@ -219,6 +219,9 @@ class Deparser {
         return "NOT " + operand(node, 0);
       case kIsNull:
       case kIsNotNull:
+        if (is_composite(node.args[0]->type.id))  // IS NULL would test its fields.
+          return operand(node, 0) +
+                 (node.kind == kIsNull ? " IS NOT DISTINCT FROM NULL" : " IS DISTINCT FROM NULL");
         return operand(node, 0) + (node.kind == kIsNull ? " IS NULL" : " IS NOT NULL");
       case kBooleanTest:
         return fmt::format("{} IS {}{}", operand(node, 0), node.index % 2 == 0 ? "" : "NOT ",
