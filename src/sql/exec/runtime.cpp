@@ -25,21 +25,14 @@ bool inherits_same_defaults(const Table& table, const Catalog& one, const Catalo
   });
 }
 
-Privileges granted_to(const StoredRole& user, const Object& object) {
-  Privileges held = 0;
-  for (const Oid grantee : {user.oid, kEveryRole}) {
-    if (const auto grant = object.grants.find(grantee); grant != object.grants.end()) held |= grant->second;
-  }
-  return held;
-}
+}  // namespace
 
 SqlError changed_definition(const Object& object) {
   return SqlError(sqlstate::kSerializationFailure,
                   "could not serialize access due to a concurrent change to the definition of \"{}\"",
-                  object.name);
+                  object.name)
+      .with_origin(SqlError::Origin::kRefusalOfSession);
 }
-
-}  // namespace
 
 SqlError terminated() {
   return {sqlstate::kAdminShutdown, "terminating connection due to administrator command"};
@@ -191,49 +184,6 @@ void Runtime::require_rows_of_snapshot(const Table& table) const {
       .with_detail(fmt::format(
           "This transaction has rewritten \"{}\" with rows that are newer than its snapshot.", table.name))
       .with_hint("Lock the table before the transaction's first query.");
-}
-
-const Catalog& Runtime::rights(const Catalog& in) const {
-  return frame_->newer_rights_ && frame_->newer_rights_->version > in.version ? *frame_->newer_rights_ : in;
-}
-
-const Object* Runtime::with_rights(const Catalog& in, const Object& object) const {
-  const Catalog& newest = rights(in);
-  return &newest == &in || object.oid < kFirstUserOid ? &object : find_object_with_oid(newest, object.oid);
-}
-
-Oid Runtime::owner_of(const Catalog& in, const Object& object) const {
-  const Object* now = with_rights(in, object);
-  return now != nullptr ? now->owner : role_oid;
-}
-
-const StoredRole& Runtime::role(const Catalog& in) const {
-  const StoredRole* found = rights(in).find_role(role_oid);
-  if (found == nullptr)
-    throw SqlError(sqlstate::kInvalidAuthorization, "the role of this session was dropped");
-  return *found;
-}
-
-bool Runtime::may(const Catalog& in, const Object& object, Privileges any_of) const {
-  const StoredRole& user = role(in);
-  // Who lost what before an object was dropped is not known, so its own grants end with it.
-  const Object* now = with_rights(in, object);
-  if (user.superuser || (now != nullptr && now->owner == user.oid)) return true;
-  Privileges held = user.reads_all ? privilege::kSelect : 0;
-  if (user.writes_all) held |= privilege::kInsert | privilege::kUpdate | privilege::kDelete;
-  if (now == nullptr) return (held & any_of) != 0;
-  Privileges granted = granted_to(user, *now);
-  // A grant does not reach back to rows, columns or a view's text that were removed before it.
-  if (mode.in_past() && object.owner != user.oid) granted &= granted_to(user, object);
-  return ((held | granted) & any_of) != 0;
-}
-
-void Runtime::require(const Catalog& in, const Object& table, Privileges any_of) const {
-  if (!may(in, table, any_of)) {
-    std::string_view kind = in.views.contains(table.oid) ? "view" : "table";
-    if (in.sequences.contains(table.oid)) kind = "sequence";
-    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for {} {}", kind, table.name);
-  }
 }
 
 void Runtime::require_unused(const Table& table, std::string_view action) {

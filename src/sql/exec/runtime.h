@@ -175,12 +175,13 @@ class Runtime final : public Environment {
   // Roles, owners and privileges are always taken from it: an old snapshot keeps its schema, but not its
   // rights.
   [[nodiscard]] const CatalogPtr& newer_rights() const { return frame_->newer_rights_; }
-  // The session's own role for an object that has since been dropped.
-  [[nodiscard]] Oid owner_of(const Catalog& in, const Object& object) const;
+  // With whose rights a view or a SECURITY DEFINER routine runs. If its owner no longer lends those, it
+  // throws 40001, or in the past 42501.
+  [[nodiscard]] Oid owner_of(const Catalog& in, const Object& code) const;
   // The session's role; 28000 if it has been dropped.
   [[nodiscard]] const StoredRole& role(const Catalog& in) const;
   [[nodiscard]] bool may(const Catalog& in, const Object& object, Privileges any_of) const;
-  void require(const Catalog& in, const Object& table, Privileges any_of) const;
+  void require(const Catalog& in, const Object& object, Privileges any_of) const;
   // Throws 55006 if the session has a cursor or queued events on it.
   void require_unused(const Table& table, std::string_view action);
   void require_writable(std::string_view action) const;
@@ -302,6 +303,7 @@ class Runtime final : public Environment {
   Oid last_sequence_ = 0;
 };
 
+[[nodiscard]] SqlError changed_definition(const Object& object);  // 40001
 [[nodiscard]] SqlError terminated();
 
 }  // namespace tideline::sql

@@ -1,0 +1,105 @@
+// The part of Runtime that judges rights: see S12 in ../README.md.
+#include "sql/catalog/routine.h"
+#include "sql/catalog/view.h"
+#include "sql/exec/runtime.h"
+
+namespace tideline::sql {
+namespace {
+
+bool holds(const StoredRole& user, const Object& object, Privileges any_of) {
+  const auto is_granted = [&](Oid grantee) {
+    const auto grant = object.grants.find(grantee);
+    return grant != object.grants.end() && (grant->second & any_of) != 0;
+  };
+  return object.owner == user.oid || is_granted(user.oid) || is_granted(kEveryRole);
+}
+
+// Whether a right on it as it is `now` would show or do no more on it as it was `then`.
+bool gives_the_same(const Catalog& then, const Catalog& now, Oid oid) {
+  if (const Table* table = then.find_table(oid)) {
+    const Table& newer = *now.tables.at(oid);
+    return table->tree == newer.tree && table->dropped_columns.size() == newer.dropped_columns.size();
+  }
+  if (const View* view = find_view(then, oid)) {
+    const View& newer = *now.views.at(oid);
+    return view->text == newer.text && encode_fields(view->mentions, RecordVersion::kExtended) ==
+                                           encode_fields(newer.mentions, RecordVersion::kExtended);
+  }
+  const auto code = [oid](const Catalog& catalog) {
+    const Routine& routine = *catalog.routines.at(oid);
+    return std::tie(routine.body, routine.settings);
+  };
+  return !then.routines.contains(oid) || code(then) == code(now);
+}
+
+std::string_view kind_of(const Catalog& catalog, Oid oid) {
+  if (const Routine* routine = find_routine(catalog, oid)) return routine->kind();
+  if (catalog.sequences.contains(oid)) return "sequence";
+  return catalog.views.contains(oid) ? "view" : "table";
+}
+
+SqlError denied(const Catalog& catalog, const Object& object) {
+  return {sqlstate::kInsufficientPrivilege, "permission denied for {} {}", kind_of(catalog, object.oid),
+          object.name};
+}
+
+}  // namespace
+
+const Catalog& Runtime::rights(const Catalog& in) const {
+  return frame_->newer_rights_ && frame_->newer_rights_->version > in.version ? *frame_->newer_rights_ : in;
+}
+
+const Object* Runtime::with_rights(const Catalog& in, const Object& object) const {
+  const Catalog& newest = rights(in);
+  return &newest == &in || object.oid < kFirstUserOid ? &object : find_object_with_oid(newest, object.oid);
+}
+
+const StoredRole& Runtime::role(const Catalog& in) const {
+  const StoredRole* found = rights(in).find_role(role_oid);
+  if (found == nullptr)
+    throw SqlError(sqlstate::kInvalidAuthorization, "the role of this session was dropped");
+  return *found;
+}
+
+Oid Runtime::owner_of(const Catalog& in, const Object& code) const {
+  const Catalog& newest = rights(in);
+  if (&newest == &in) return code.owner;
+  const Object* now = with_rights(in, code);
+  const Routine* routine = find_routine(newest, code.oid);
+  if (now != nullptr && now->owner == code.owner && (routine == nullptr || routine->security_definer))
+    return code.owner;
+
+  // These gain nothing by it. The owner of a view only reads its tables: the user runs its functions.
+  if (const StoredRole* user = newest.find_role(user_oid)) {
+    if (in.views.contains(code.oid) && (user->superuser || user->reads_all)) return user_oid;
+    if (user->superuser && newest.find_role(code.owner) != nullptr) return code.owner;
+  }
+  if (!mode.in_past()) throw changed_definition(code);
+  throw denied(in, code)
+      .with_origin(SqlError::Origin::kRefusalOfSession)
+      .with_detail("It no longer runs with the rights of the role that owned it then.");
+}
+
+bool Runtime::may(const Catalog& in, const Object& object, Privileges any_of) const {
+  const StoredRole& user = role(in);
+  Privileges everywhere = user.reads_all ? privilege::kSelect : 0;
+  if (user.writes_all) everywhere |= privilege::kInsert | privilege::kUpdate | privilege::kDelete;
+  if (user.superuser || (everywhere & any_of) != 0) return true;
+  // Who lost what before an object was dropped is not known, so its own grants end with it.
+  const Object* now = with_rights(in, object);
+  if (now == nullptr || !holds(user, *now, any_of)) return false;
+  // A right does not reach back to rows, columns or code that were removed before it.
+  return now == &object || holds(user, object, any_of) ||
+         (!mode.in_past() && gives_the_same(in, rights(in), object.oid));
+}
+
+void Runtime::require(const Catalog& in, const Object& object, Privileges any_of) const {
+  if (may(in, object, any_of)) return;
+  // A retry may find what the right is for, or the function that has taken this one's place.
+  const Object* now = with_rights(in, object);
+  if (!mode.in_past() && (now != nullptr ? holds(role(in), *now, any_of) : in.routines.contains(object.oid)))
+    throw changed_definition(object);
+  throw denied(in, object);
+}
+
+}  // namespace tideline::sql
