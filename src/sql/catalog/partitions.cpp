@@ -74,6 +74,11 @@ const Table* PartitionMap::leaf_for(EvalContext& context, Bytes& key) const {
   return member->map != nullptr ? member->map->leaf_for(context, key) : member->table;
 }
 
+bool PartitionMap::has_spans_of(const PartitionMap& other) const {
+  const auto ends = [](const Span& span) { return std::tie(span.from, span.until); };
+  return std::ranges::includes(spans, other.spans, {}, ends, ends);
+}
+
 void map_partitions(Catalog& catalog) {
   auto& maps = catalog.partition_maps;
   for (const auto& [oid, table] : catalog.tables) {

@@ -21,6 +21,7 @@ struct PartitionMap {
   };
 
   [[nodiscard]] std::span<const Span> overlapping(ByteView from, ByteView until) const;
+  [[nodiscard]] bool has_spans_of(const PartitionMap& other) const;
   [[nodiscard]] const Member* default_member() const {
     return !members.empty() && members.back().table->bound.is_default() ? &members.back() : nullptr;
   }

@@ -68,7 +68,8 @@ void fields(auto& io, Is<Trigger> auto& x) {
 void fields(auto& io, Is<BoundValue> auto& x) { io(x.kind, x.value); }
 
 void fields(auto& io, Is<PartitionBound> auto& x) {
-  io(x.from, x.to, x.listed, x.narrowed_by);
+  Oid unused = 0;  // Release 0.5.0 stamped a default partition here.
+  io(x.from, x.to, x.listed, unused);
   io.optional();
 }
 

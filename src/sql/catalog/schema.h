@@ -231,7 +231,6 @@ struct PartitionBound {
   std::vector<BoundValue> from;
   std::vector<BoundValue> to;
   std::vector<BoundValue> listed;
-  Oid narrowed_by = 0;  // So that each new sibling changes a default partition's record.
 };
 
 // The rows of all three are logged, but only those of the first are published.

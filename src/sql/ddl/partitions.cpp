@@ -119,11 +119,7 @@ void verify_bounds(SchemaChange& change, Oid partition) {
 // Once the catalog has the new partition.
 void narrow_default(SchemaChange& change, Oid parent, Oid added) {
   const PartitionMap::Member* member = partition_map(change.catalog(), parent).default_member();
-  if (member == nullptr || member->table->oid == added) return;
-  Table rest = *member->table;
-  verify_bounds(change, rest.oid);
-  rest.bound.narrowed_by = change.new_oid();
-  change.save(rest);
+  if (member != nullptr && member->table->oid != added) verify_bounds(change, member->table->oid);
 }
 
 // No lock stops a statement of this session that has called this one. It would go on with the wider bounds.

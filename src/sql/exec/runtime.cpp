@@ -156,8 +156,13 @@ void Runtime::require_unchanged(const Catalog& seen, const Object& table) {
       !inherits_same_defaults(*seen.tables.at(table.oid), seen, latest)) {
     throw changed_definition(table);
   }
-  if (const Table* parent = seen.find_table(seen.tables.at(table.oid)->partition_of))
-    require_unchanged(seen, *parent);
+  const Table& partition = *seen.tables.at(table.oid);
+  const Table* parent = seen.find_table(partition.partition_of);
+  if (parent == nullptr) return;
+  require_unchanged(seen, *parent);
+  if (partition.bound.is_default() &&
+      !partition_map(seen, parent->oid).has_spans_of(partition_map(latest, parent->oid)))
+    throw changed_definition(table);
 }
 
 void Runtime::require_not_replaced(const Catalog& seen, const Object& relation) {

@@ -154,7 +154,7 @@ class Runtime final : public Environment {
   // After the transaction has changed the catalog, or undone a change.
   void catalog_changed() { ++catalog_edits_; }
   // Throws 40001 if the table is no longer as `seen` has it, for a writer would miss a new index. Likewise
-  // if a column's domain has another default.
+  // if a column's domain has another default, or a default partition has a new sibling.
   void require_unchanged(const Catalog& seen, const Object& table);
   // Throws 40001 if it is gone, its schema has been renamed, or its name in `seen` now means another.
   void require_not_replaced(const Catalog& seen, const Object& relation);
