@@ -234,6 +234,10 @@ class Runtime final : public Environment {
   void check_domain(Oid domain, Value value, Arena& arena) override;
   [[nodiscard]] std::int64_t read_label(TypeId type, std::string_view label) const override;
   void write_label(TypeId type, std::int64_t rank, Bytes& out) const override;
+  [[nodiscard]] std::int64_t present() const override {
+    require_not_for_index();
+    return transaction_time;
+  }
   void check_interrupts() override;
   void grow_plan(std::ptrdiff_t bytes) override;
   void sleep(Duration duration) override;

@@ -257,7 +257,7 @@ class DatetimeParser {
       set_clock({});
       set_offset(0);
     } else if (text == "now" || text == "today" || text == "tomorrow" || text == "yesterday") {
-      const std::int64_t local = to_local(context_.transaction_time, context_.time_zone);
+      const std::int64_t local = to_local(context_.present(), context_.time_zone);
       set_date(floor_divide(local, kMicrosPerDay) + static_cast<int>(text == "tomorrow") -
                static_cast<int>(text == "yesterday"));
       if (text != "now") return true;

@@ -36,6 +36,9 @@ class FormatContext {
   // Of a row type. Throws if it is not known.
   [[nodiscard]] virtual std::vector<CompositeField> fields_of_type(TypeId type) const;
 
+  // For the words "now", "today" and so on.
+  [[nodiscard]] virtual std::int64_t present() const { return transaction_time; }
+
   TimeZone time_zone;
   DateField first_in_date = DateField::kMonth;  // Where the text leaves that open, as in 01/02/03.
   bool date_order_is_chosen = false;            // By the session, so that such a text is not in doubt.
