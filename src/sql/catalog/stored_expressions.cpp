@@ -4,6 +4,7 @@
 #include "sql/catalog/routine.h"
 #include "sql/catalog/store.h"
 #include "sql/catalog/triggers.h"
+#include "sql/exec/runtime.h"
 #include "sql/expr/function.h"
 #include "sql/expr/settings_read.h"
 #include "sql/parser/parser.h"
@@ -62,6 +63,24 @@ ExprPtr make_unbound(const std::string& text, Type type, const std::string& reas
                  .function = &unbound});
 }
 
+// Whoever may write an identity column draws from its sequence, but may not call nextval() on it.
+ExprPtr as_identity(const ExprPtr& nextval) {
+  static const Function draw{
+      .name = "nextval",
+      .parameters = {TypeId::kRegclass},
+      .result = TypeId::kInt8,
+      .body =
+          [](const Call& call) {
+            return Value::integer(call.environment().session().next_identity(call.oid(0)));
+          },
+      .volatility = Volatility::kVolatile,
+      .has_effect = true};
+  return rewrite(nextval, [](const ExprPtr& node) -> ExprPtr {
+    if (function_name(*node) != draw.name) return nullptr;
+    return finish({.kind = ExprKind::kCall, .type = node->type, .args = node->args, .function = &draw});
+  });
+}
+
 }  // namespace
 
 ExprPtr bind_stored(std::string_view text, Type type, const Catalog& catalog) {
@@ -97,7 +116,11 @@ void bind_expressions(Table& table, const Catalog& catalog, IfUnbound if_unbound
       stored.folded = stored.bound;  // DEFAULT 70000::smallint must fail when it is used, not here.
     }
   };
-  for (Column& column : table.columns) bind(column.default_value, column.type);
+  for (Column& column : table.columns) {
+    bind(column.default_value, column.type);
+    if (column.identity != Identity::kNone)
+      column.default_value.folded = as_identity(column.default_value.folded);
+  }
   for (KeyPart& part : table.partition_key.parts) bind(part.expression, part.type);
   for (Check& check : table.checks) bind(check.condition, TypeId::kBool);
   for (Membership& membership : table.memberships) bind(membership.filter, TypeId::kBool);

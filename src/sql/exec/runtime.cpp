@@ -15,8 +15,6 @@
 namespace tideline::sql {
 namespace {
 
-constexpr Privileges kToDraw = privilege::kUsage | privilege::kUpdate;
-
 bool inherits_same_defaults(const Table& table, const Catalog& one, const Catalog& other) {
   return std::ranges::all_of(table.columns, [&](const Column& column) {
     return column.domain == 0 || column.default_value ||
@@ -267,7 +265,7 @@ void Runtime::warn(SqlState state, std::string message) {
   if (settings.effects().wants_warnings) send_notice("WARNING", state, std::move(message));
 }
 
-const Sequence& Runtime::open_sequence(Oid oid, Privileges any_of) {
+const Sequence& Runtime::open_sequence(Oid oid, std::optional<Privileges> any_of) {
   must(transaction.lock_table(oid, txn::LockMode::kRead));
   // No snapshot covers a draw: its successor may give the same numbers.
   if (const Sequence* seen = mode.repeatable() ? catalog().find_sequence(oid) : nullptr)
@@ -279,21 +277,19 @@ const Sequence& Runtime::open_sequence(Oid oid, Privileges any_of) {
     if (!name) throw SqlError(sqlstate::kUndefinedTable, "relation with OID {} does not exist", oid);
     throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", *name);
   }
-  // Whoever may insert into a table may draw from its identity columns.
-  const auto may_insert = [&](const Table* table) { return may(latest, *table, privilege::kInsert); };
-  const Table* owner =
-      sequence->for_identity && any_of == kToDraw ? latest.find_table(sequence->owning_table) : nullptr;
-  const bool through_table =
-      owner != nullptr && (may_insert(owner) || std::ranges::any_of(tree_of(latest, *owner), may_insert));
-  if (!through_table && !may(latest, *sequence, any_of)) {
-    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for sequence {}", sequence->name);
-  }
+  if (any_of) require(latest, *sequence, *any_of);
   return *sequence;
 }
 
-std::int64_t Runtime::next_value(Oid oid) {
+std::int64_t Runtime::next_value(Oid sequence) {
+  return draw(sequence, privilege::kUsage | privilege::kUpdate);
+}
+
+std::int64_t Runtime::next_identity(Oid sequence) { return draw(sequence, std::nullopt); }
+
+std::int64_t Runtime::draw(Oid oid, std::optional<Privileges> any_of) {
   require_writable("nextval()");
-  const Sequence& sequence = open_sequence(oid, kToDraw);
+  const Sequence& sequence = open_sequence(oid, any_of);
   const auto value = must(
       transaction.next_value(sequence.tree, sequence.rules, range_payload(*latest_view_.catalog, sequence)));
   if (!value) {

@@ -243,6 +243,7 @@ class Runtime final : public Environment {
   void sleep(Duration duration) override;
   Value subquery(const Expr& expr, EvalContext& context) override;
   std::int64_t next_value(Oid sequence) override;
+  std::int64_t next_identity(Oid sequence);  // For the default of its column, which needs no right.
   std::int64_t current_value(Oid sequence) override;
   std::int64_t last_value() override;
   void set_value(Oid sequence, std::int64_t value, bool called) override;
@@ -293,7 +294,8 @@ class Runtime final : public Environment {
   [[nodiscard]] const Catalog& rights(const Catalog& in) const;
   [[nodiscard]] const Object* with_rights(const Catalog& in,
                                           const Object& object) const;  // Null once dropped.
-  const Sequence& open_sequence(Oid oid, Privileges any_of);
+  const Sequence& open_sequence(Oid oid, std::optional<Privileges> any_of);
+  std::int64_t draw(Oid oid, std::optional<Privileges> any_of);
   void send_notice(std::string_view severity, SqlState state, std::string message);
 
   std::uint32_t session_;
