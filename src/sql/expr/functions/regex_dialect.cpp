@@ -11,6 +11,7 @@ namespace tideline::sql {
 namespace {
 
 constexpr char32_t kFirstNonAscii = 0x80;
+constexpr int kMostRepetitions = 255;
 constexpr std::size_t kMostTranslatedBytes = 16 * kMiB;  // RE2 would refuse far less.
 
 SqlError invalid_regex(std::string_view why) {
@@ -57,7 +58,9 @@ class Translator {
         out_ += ']';
       } else if (at_repeated_anchor()) {
         throw invalid_regex("quantifier operand invalid");
-      } else if (std::string_view("^$.|()*+?{},:").contains(rest_[0]) || is_digit(rest_[0])) {
+      } else if (rest_.size() > 1 && rest_[0] == '{' && is_digit(rest_[1])) {
+        add_bound();
+      } else if (std::string_view("^$.|()*+?:").contains(rest_[0]) || is_digit(rest_[0])) {
         out_ += static_cast<char>(take_code_point(rest_));
       } else {
         add_character(take_literal());
@@ -117,6 +120,24 @@ class Translator {
            (rest_[1] == '{' && rest_.size() > 2 && is_digit(rest_[2]));
   }
   [[nodiscard]] bool at_range() const { return rest_.size() > 1 && rest_[0] == '-' && rest_[1] != ']'; }
+
+  int take_count() {
+    int count = 0;
+    for (; !rest_.empty() && is_digit(rest_[0]); rest_.remove_prefix(1)) {
+      count = count * 10 + (rest_[0] - '0');
+      if (count > kMostRepetitions) throw invalid_regex("invalid repetition count(s)");
+    }
+    return count;
+  }
+
+  // RE2 would take one that it cannot read for text.
+  void add_bound() {
+    take("{");
+    out_.append("{").append(std::to_string(take_count()));
+    if (take(",")) out_.append(",").append(rest_.starts_with('}') ? "" : std::to_string(take_count()));
+    if (!take("}")) throw invalid_regex("invalid repetition count(s)");
+    out_ += '}';
+  }
 
   void add_brackets() {
     out_ += take("^") ? "[^" : "[";
