@@ -80,7 +80,7 @@ struct IntegerSum {
 struct NumericSum {
   void add(Args args, std::int64_t before, TypeId /*type*/) {
     const Value value = args[0];
-    if (before == 0 && !value.has_bytes()) scale = value.decimal_scale();
+    if (before == 0) scale = value.has_bytes() ? 0 : value.decimal_scale();
     if (!value.has_bytes() && value.decimal_scale() == scale) {
       words += value.as_integer();
       return;
@@ -277,6 +277,7 @@ void add_aggregates(FunctionTable& table) {
     table.add("bit_or", {type}, type).accumulate = folding<Bitwise<std::bit_or<>>>;
     table.add("bit_xor", {type}, type).accumulate = folding<Bitwise<std::bit_xor<>>>;
   }
+  for (const std::string_view name : {"bit_and", "bit_or", "bit_xor"}) table.refuse(name, {kBit});
   table.add("bool_and", {kBool}, kBool).accumulate = folding<Extreme<CompareOp::kLess>>;
   table.add("every", {kBool}, kBool).accumulate = folding<Extreme<CompareOp::kLess>>;
   table.add("bool_or", {kBool}, kBool).accumulate = folding<Extreme<CompareOp::kGreater>>;

@@ -222,7 +222,9 @@ ExprPtr NodeBinder::column(const PgQuery__ColumnRef& node) {
       throw unsupported("a whole row as a value", node.location);
     names[i] = node.fields[i]->string->sval;
   }
-  return binder_.scope_.column(std::span(names).first(node.n_fields), node.location);
+  ExprPtr bound = binder_.scope_.column(std::span(names).first(node.n_fields), node.location);
+  binder_.scope_.record_column(node, bound);
+  return bound;
 }
 
 ExprPtr NodeBinder::parameter(const PgQuery__ParamRef& node) {

@@ -217,6 +217,7 @@ ExprPtr NodeBinder::compare_with_rows(std::string_view name, const PgQuery__RowE
   Expr result{.kind = ExprKind::kSubquery,
               .subquery = SubqueryKind::kOnlyRow,
               .index = query.index,
+              .repeats = query.repeats,
               .type = kBool,
               .location = right.location};
   if (right.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ANY_SUBLINK) result.subquery = SubqueryKind::kAnyRow;
@@ -244,6 +245,7 @@ ExprPtr NodeBinder::subquery(const PgQuery__SubLink& node) {
   Expr result{.kind = ExprKind::kSubquery,
               .subquery = SubqueryKind::kExists,
               .index = query.index,
+              .repeats = query.repeats,
               .type = kBool,
               .location = node.location};
   if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) return finish(std::move(result));

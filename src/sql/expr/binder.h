@@ -62,6 +62,7 @@ struct ParameterTypes {
 struct BoundSubquery {
   std::uint32_t index;
   std::vector<Type> columns;
+  std::uint32_t repeats = 0;  // As in Expr.
 };
 
 // A whole row, or ROW(...).
@@ -84,6 +85,7 @@ class Scope {
   // What a subquery in FROM computes for this column. Null if that is not known.
   [[nodiscard]] virtual ExprPtr source_of(const Expr& /*column*/) const { return nullptr; }
   virtual BoundSubquery subquery(const PgQuery__Node& select, int location);
+  virtual void record_column(const PgQuery__ColumnRef& /*written*/, const ExprPtr& /*bound*/) {}
   // Once it has been read as its type.
   virtual void record_literal(const Expr& /*constant*/, std::string_view /*written*/) {}
   // Told of each kAggregate and kSetCall. Returns if they are allowed here, else throws.

@@ -106,7 +106,7 @@ CompareOp commute(CompareOp op) {
 bool same_expr(const Expr& left, const Expr& right) {
   const auto traits = [](const Expr& node) {
     return std::tuple(node.kind, node.op, node.subquery, node.distinct, node.saturating, node.levels_up,
-                      node.index, node.type, node.function, node.casing,
+                      node.index - node.repeats, node.type, node.function, node.casing,
                       node.explicit_cast && node.type.modifier >= 0);
   };
   const auto same = [](const ExprPtr& a, const ExprPtr& b) {

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "runtime/task.h"
 #include "sql/error.h"
+#include "sql/parser/tokens.h"
 #include "sql/types/text.h"
 
 // NOLINTBEGIN(readability-identifier-naming): the library's names.
@@ -122,6 +123,21 @@ SqlState state_of(std::string_view message) {
   return sqlstate::kSyntaxError;
 }
 
+// The library's lexer is older than the escape \v, and would read it as a letter.
+std::string with_vertical_tabs(std::string_view text) {
+  std::string rewritten(text);
+  Tokens tokens(text);
+  bool has_escapes = false;
+  for (std::string_view token = tokens.next(); !token.empty(); token = tokens.next()) {
+    // A string on the next line continues the one before it.
+    if (token[0] != '\'') has_escapes = token.starts_with("E'") || token.starts_with("e'");
+    for (std::size_t at = 0; has_escapes && at + 1 < token.size(); at += token[at] == '\\' ? 2 : 1) {
+      if (token.substr(at, 2) == "\\v") rewritten[token.data() - text.data() + at + 1] = '\v';
+    }
+  }
+  return rewritten;
+}
+
 }  // namespace
 
 Script::Script(std::string_view text, MemoryAccount* account) : charge_(account), memory_(2 * kKiB) {
@@ -168,7 +184,8 @@ std::optional<SqlError> Script::parse() {
   prepare_thread();
   TreeCopier copier(memory_);
   current_copier = &copier;
-  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text_.c_str());
+  const PgQueryProtobufParseResult result =
+      pg_query_parse_protobuf(text_.contains("\\v") ? with_vertical_tabs(text_).c_str() : text_.c_str());
   current_copier = nullptr;
   if (result.error != nullptr) {
     const std::string message = result.error->message;

@@ -146,8 +146,11 @@ std::vector<OutputColumn> unify_branches(QueryScope& scope, std::deque<DerivedSe
     ExprPtr so_far = branches[0].bound().output(i);
     for (std::size_t next = 1; next < branches.size(); ++next) {
       std::array sides{so_far, branches[next].bound().output(i)};
+      const TypeId before = so_far->type.id;
       so_far = make_column(scope.binder.unify(sides, operation), 0);
-      if (next == 1) branches[0].convert_output(i, sides[0]->type);
+      // Each step may round.
+      for (std::size_t earlier = 0; earlier < next && so_far->type.id != before; ++earlier)
+        branches[earlier].convert_output(i, sides[0]->type);
       branches[next].convert_output(i, sides[1]->type);
     }
     columns[i] = {.name = columns[i].name,

@@ -219,6 +219,11 @@ class FromBinder {
       scope_.record_enum_operands(*conditions.back());
       VisibleColumn& merged = names.columns.emplace_back(right_join ? from_right : from_left);
       merged.merged = scope_.binder.unify(sides, "JOIN/USING");
+      // An inner join shows the side that needs no cast.
+      if (join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER &&
+          from_left.merged.value_or(from_left.description().type) != merged.merged &&
+          from_right.merged.value_or(from_right.description().type) == merged.merged)
+        merged = {from_right.relation, from_right.column, merged.merged};
       if (!full_join) continue;
       full.merged.push_back(
           finish({.kind = ExprKind::kCoalesce, .type = *merged.merged, .args = {sides[0], sides[1]}}));

@@ -49,7 +49,9 @@ void add_listed_columns(QueryScope& scope, NodeList list, const Function* field,
     if (domain != 0 || (is_user_type(type.id) && scope.planning.view_recorder != nullptr))
       throw unsupported("this type in a column definition list", column.location);
     if (field == nullptr) {
-      values.push_back(select_field(record, {column.colname, type}, columns.size(), list.size()));
+      values.push_back(
+          scope.binder.coerce(select_field(record, {column.colname, type.id}, columns.size(), list.size()),
+                              type, Coercion::kAssignment));
     } else {
       values.push_back(finish({.kind = ExprKind::kCall,
                                .type = type,

@@ -5,6 +5,7 @@
 #include "sql/exec/expansion.h"
 #include "sql/exec/gather.h"
 #include "sql/expr/function.h"
+#include "sql/plan/effects.h"
 #include "sql/plan/explained.h"
 #include "sql/plan/view_recorder.h"
 #include "sql/types/array.h"
@@ -57,6 +58,25 @@ ExprPtr Grouping::replace(const ExprPtr& node) {
       require_grouped(slot, node->location);
     }
   }
+  return with_text_keys(*node);
+}
+
+// A comparison leaves out the cast of a varchar to text, but that cast may be a key.
+ExprPtr Grouping::with_text_keys(const Expr& node) {
+  using enum ExprKind;
+  if (node.kind != kCompare && node.kind != kIsDistinct && node.kind != kAny && node.kind != kAll &&
+      node.kind != kSubquery)
+    return nullptr;
+  for (std::size_t i = 0; i < node.args.size() && (i == 0 || node.kind != kSubquery); ++i) {
+    if (node.args[i]->type.id != TypeId::kVarchar) continue;
+    for (const auto& [slot, key] : keys_) {
+      if (key->kind != kCast || key->type.id != TypeId::kText || !same_expr(*key->args[0], *node.args[i]))
+        continue;
+      Expr restored = node;
+      restored.args[i] = key;
+      return translate(finish(std::move(restored)));
+    }
+  }
   return nullptr;
 }
 
@@ -75,9 +95,9 @@ ExprPtr Grouping::add_aggregate(const ExprPtr& call) {
     std::ranges::for_each(call->args,
                           [](const ExprPtr& arg) { require_comparable(arg->type.id, "equality"); });
   scope_.planning.execution.runtime().check_interrupts();
-  auto same = std::ranges::find_if(aggregates_, [&](const Assignment& other) {
-    return call->volatility != Volatility::kVolatile && same_expr(*other.value, *call);
-  });
+  const bool may_share = !has_effects(scope_.planning.execution, *call);
+  auto same = std::ranges::find_if(
+      aggregates_, [&](const Assignment& other) { return may_share && same_expr(*other.value, *call); });
   if (same == aggregates_.end()) same = aggregates_.insert(same, {scope_.add_slot(call), call});
   return make_column(call->type, same->slot, 0, call->location);
 }

@@ -23,6 +23,7 @@ class Grouping {
 
  private:
   ExprPtr replace(const ExprPtr& node);
+  ExprPtr with_text_keys(const Expr& node);
   ExprPtr add_aggregate(const ExprPtr& call);
   [[nodiscard]] ExprPtr grouping_bits(const Expr& call) const;
   void require_grouped(Slot slot, int location);

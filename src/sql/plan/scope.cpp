@@ -509,6 +509,7 @@ BoundSubquery QueryScope::subquery(const Node& select, int /*location*/) {
       add_subquery(bound->plan({.precision = bound->outer().any() ? Precision::kChoice : Precision::kRows}));
   execution.subqueries[added.index]->has_effects = execution.effects != effects;
   execution.subqueries[added.index]->reads_relations = execution.relations != relations_before;
+  if (clause_.is_matched()) added.repeats = added.index - repeats_.first_like(select.base, added.index);
   return added;
 }
 
@@ -523,6 +524,14 @@ BoundSubquery QueryScope::add_subquery(PlannedSelect planned) const {
   execution.subqueries.push_back(subquery.get());
   execution.parts.push_back(std::move(subquery));
   return bound;
+}
+
+void QueryScope::record_column(const PgQuery__ColumnRef& written, const ExprPtr& bound) {
+  for (QueryScope* level = this; level != nullptr; level = level->parent_) {
+    if (!level->clause_.is_matched()) continue;
+    planning.execution.runtime().grow_plan(kColumnBytes);
+    level->repeats_.record_column(written, bound);
+  }
 }
 
 void QueryScope::record_literal(const Expr& constant, std::string_view written) {
@@ -558,9 +567,18 @@ ExprPtr QueryScope::window_call(const PgQuery__FuncCall& call) {
                    kMaxWindows);
   count_relation(planning.execution);
   const Clause enclosing = clause_;
+  const std::uint64_t effects = planning.execution.effects;
   Window& window = windows.emplace_back(bind_window(*this, call));
   clause_ = enclosing;
   record_enum_operands(*window.aggregate);
+  const auto number = static_cast<std::uint32_t>(windows.size() - 1);
+  // Each call with an effect is made.
+  if (const Window& first =
+          windows[planning.execution.effects == effects ? repeats_.first_like(call.base, number) : number];
+      &first != &window) {
+    windows.pop_back();
+    return make_column(first.aggregate->type, first.slot, 0, call.location);
+  }
   window.slot = add_slot(window.aggregate);
   return make_column(window.aggregate->type, window.slot, 0, call.location);
 }

@@ -8,6 +8,7 @@
 #include "sql/exec/subquery.h"
 #include "sql/exec/window.h"
 #include "sql/plan/derived.h"
+#include "sql/plan/repeats.h"
 
 namespace tideline::sql {
 
@@ -99,6 +100,9 @@ struct Clause {
   bool sets = false;
   bool windows = false;
   const PgQuery__FuncCall* record = nullptr;  // The call that may give one.
+
+  // Whether its expressions may have to be found among the outputs or the grouping keys.
+  [[nodiscard]] bool is_matched() const { return aggregates || name == "GROUP BY"; }
 };
 
 class QueryScope final : public Scope {
@@ -157,6 +161,7 @@ class QueryScope final : public Scope {
   void record_routine(const PgQuery__FuncCall& call, Oid routine) override;
   BoundSubquery subquery(const Node& select, int location) override;
   [[nodiscard]] ExprPtr source_of(const Expr& column) const override;
+  void record_column(const PgQuery__ColumnRef& written, const ExprPtr& bound) override;
   void record_literal(const Expr& constant, std::string_view written) override;
   void allow_aggregate(int location) override;
   void allow_set_call(int location) override;
@@ -188,6 +193,7 @@ class QueryScope final : public Scope {
 
   QueryScope* parent_;
   Clause clause_;
+  Repeats repeats_{planning.parameters, planning.execution.runtime()};
 };
 
 // Throws 54011. What only sorts or groups counts too.

@@ -56,6 +56,8 @@ class SelectPlanner final : public BoundSelect, private SelectClauses {
   void convert_output(std::size_t column, Type type) override {
     if (targets_[column]->type.id == TypeId::kUnknown) {
       targets_[column] = scope_.binder.coerce(targets_[column], type);
+    } else if (const auto earlier = conversions_.find(column); earlier != conversions_.end()) {
+      earlier->second = scope_.binder.coerce(earlier->second, type.id);
     } else if (targets_[column]->type.id != type.id) {
       conversions_[column] = scope_.binder.coerce(make_column(targets_[column]->type, 0), type);
     }
@@ -340,10 +342,11 @@ class SelectPlanner final : public BoundSelect, private SelectClauses {
     Grouping grouping(scope_, group_keys_, grouping_sets_);
     if (scope_.planning.view_recorder != nullptr) {
       for (const ExprPtr& target : targets_) grouping.require_domains_grouped(*target, group_keys_);
-      for (const ExprPtr& term : having_) grouping.require_domains_grouped(*term, group_keys_);
+      if (having_) grouping.require_domains_grouped(*having_, group_keys_);
     }
     for (ExprPtr& target : targets_) target = grouping.translate(target);
-    for (ExprPtr& term : having_) term = grouping.translate(term);
+    std::vector<ExprPtr> having_terms;
+    if (having_) split_and(grouping.translate(having_), having_terms);
     for (Window& window : scope_.windows) {
       for (SortKey& key : window.keys) key.expr = grouping.translate(key.expr);
       Expr over_groups = *window.aggregate;
@@ -353,7 +356,7 @@ class SelectPlanner final : public BoundSelect, private SelectClauses {
     }
     PlannedSource groups = grouping.plan(from_, precision);
     root_ = std::move(groups.root);
-    if (const ExprPtr having = scope_.fold(filter_of(slots_.execution, having_))) {
+    if (const ExprPtr having = scope_.fold(filter_of(slots_.execution, having_terms))) {
       root_ = explained(make_filter(slots_, std::move(root_), having), [&](PlanNode& node) {
         node.type = "Result";
         node.add("Filter", describe(scope_, having));

@@ -1,6 +1,7 @@
 #include "sql/plan/select_clauses.h"
 
 #include "sql/plan/conditions.h"
+#include "sql/plan/effects.h"
 #include "sql/plan/view_recorder.h"
 #include "sql/plan/window.h"
 
@@ -57,7 +58,9 @@ void SelectClauses::bind_rows() {
   scope_.bind_select_list(NODES(select_, target_list), kSelectList, targets_, columns_);
   scope_.bind_condition(select_.where_clause, {"WHERE"}, from_.conditions);
   add_hints(scope_, select_.where_clause, from_);
-  scope_.bind_condition(select_.having_clause, {"HAVING", true}, having_);
+  if (select_.having_clause != nullptr)
+    having_ = scope_.binder.require_type(scope_.bind(*select_.having_clause, {"HAVING", true}), TypeId::kBool,
+                                         "HAVING");
 }
 
 void SelectClauses::select_all_of(Relation& relation) {
@@ -72,7 +75,16 @@ Relation& SelectClauses::bind_values() {
   std::vector<std::vector<ExprPtr>> rows;
   for (const Node* list : NODES(select_, values_lists)) {
     std::vector<ExprPtr>& row = rows.emplace_back();
-    for (const Node* item : NODES(*list->list, items)) row.push_back(scope_.bind(*item, {"VALUES"}));
+    for (const Node* item : NODES(*list->list, items)) {
+      std::optional<RowFields> starred = scope_.bind_all_fields(*item, {"VALUES"});
+      if (!starred && ends_in_star(*item)) starred = scope_.whole_row(*item->column_ref);
+      if (starred) {
+        for (const auto& [name, value] : starred->fields) row.push_back(value);
+        check_target_count(row.size());
+      } else {
+        row.push_back(scope_.bind(*item, {"VALUES"}));
+      }
+    }
     if (row.size() != rows[0].size())
       throw SqlError(sqlstate::kSyntaxError, "VALUES lists must all be the same length");
   }
@@ -156,12 +168,18 @@ void SelectClauses::bind_order() {
   }
 }
 
-ExprPtr SelectClauses::bind_group_key(const Node& node) {
+SelectClauses::GroupKey SelectClauses::bind_group_key(const Node& node) {
   // Unlike in ORDER BY, a column of the FROM list hides an output of the same name.
   const auto name = bare_name(node);
-  if (name && scope_.find_column(*name, node.column_ref->location) != nullptr)
-    return scope_.bind(node, kGroupBy);
-  ExprPtr key = targets_[bind_target(node, kGroupBy)];
+  if (name && scope_.find_column(*name, node.column_ref->location) != nullptr) {
+    const ExprPtr column = scope_.bind(node, kGroupBy);
+    const auto shown =
+        std::ranges::find_if(targets_, [&](const ExprPtr& each) { return same_expr(*each, *column); });
+    return {column,
+            shown == targets_.end() ? std::nullopt : std::optional<std::size_t>(shown - targets_.begin())};
+  }
+  const std::size_t target = bind_target(node, kGroupBy);
+  const ExprPtr key = targets_[target];
   if (contains(*key, ExprKind::kAggregate)) {
     throw SqlError(sqlstate::kGroupingError, "aggregate functions are not allowed in GROUP BY")
         .at(key->location);
@@ -173,19 +191,33 @@ ExprPtr SelectClauses::bind_group_key(const Node& node) {
       })) {
     throw unsupported("a window function in GROUP BY");
   }
-  return key;
+  return {key, target};
 }
 
 void SelectClauses::bind_groups() {
-  std::vector<ExprPtr> distinct;
+  std::vector<GroupKey> distinct;
   grouping_sets_ = bind_grouping_sets(select_, [&](const Node& node) {
-    const ExprPtr key = group_keys_.emplace_back(bind_group_key(node));
+    const GroupKey key = bind_group_key(node);
     scope_.planning.execution.runtime().check_interrupts();
-    const auto is_it = [&](const ExprPtr& each) { return same_expr(*each, *key); };
+    const auto is_it = [&](const GroupKey& each) {
+      return each.target && key.target ? each.target == key.target : same_expr(*each.value, *key.value);
+    };
     const std::size_t number = std::ranges::find_if(distinct, is_it) - distinct.begin();
     if (number == distinct.size()) distinct.push_back(key);
     return number;
   });
+  for (auto [key, target] : distinct) {
+    // Equal outputs that are named apart are two keys: a set may have only one. So make them differ.
+    const auto is_equal = [&value = *key](const ExprPtr& each) { return same_expr(*each, value); };
+    if (target && (!grouping_sets_.empty() || has_effects(slots_.execution, *key)) &&
+        std::ranges::any_of(group_keys_, is_equal)) {
+      key = targets_[*target] = finish({.kind = ExprKind::kCoalesce,
+                                        .index = static_cast<std::uint32_t>(*target + 1),
+                                        .type = key->type,
+                                        .args = {key}});
+    }
+    group_keys_.push_back(key);
+  }
   constexpr std::ptrdiff_t kKeyBytes = 48;
   for (const GroupingSet& set : grouping_sets_)
     scope_.planning.execution.runtime().grow_plan(kKeyBytes * (std::ssize(set) + 1));

@@ -23,7 +23,7 @@ class SelectClauses {
 
   [[nodiscard]] bool is_set_operation() const { return select_.larg != nullptr; }
   [[nodiscard]] bool is_grouped() const {
-    return scope_.has_aggregates || !group_keys_.empty() || !grouping_sets_.empty() || !having_.empty();
+    return scope_.has_aggregates || !group_keys_.empty() || !grouping_sets_.empty() || having_ != nullptr;
   }
   // Whether some group may stand for rows with different values of every key, or for none.
   [[nodiscard]] bool has_totals() const {
@@ -45,7 +45,7 @@ class SelectClauses {
   std::map<std::size_t, ExprPtr> conversions_;  // Of outputs, each as a cast of some column.
   std::vector<ExprPtr> group_keys_;
   std::vector<GroupingSet> grouping_sets_;
-  std::vector<ExprPtr> having_;
+  ExprPtr having_;  // Whole, since an AND in it may be a key.
   std::vector<OrderItem> order_;
   bool distinct_ = false;
   std::vector<std::size_t> distinct_on_;
@@ -61,7 +61,11 @@ class SelectClauses {
   [[nodiscard]] std::optional<std::size_t> find_output(const Node& node, std::string_view clause) const;
   std::size_t bind_target(const Node& node, Clause clause);
   void bind_order();
-  ExprPtr bind_group_key(const Node& node);
+  struct GroupKey {
+    ExprPtr value;
+    std::optional<std::size_t> target;
+  };
+  GroupKey bind_group_key(const Node& node);
   void bind_groups();
   void bind_distinct();
   void bind_distinct_on();

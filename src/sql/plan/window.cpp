@@ -4,6 +4,7 @@
 #include "sql/expr/function.h"
 #include "sql/expr/user_aggregates.h"
 #include "sql/plan/explained.h"
+#include "sql/types/interval.h"
 
 namespace tideline::sql {
 namespace {
@@ -63,6 +64,18 @@ std::pair<TypeId, TypeId> range_types(TypeId key) {
   throw unsupported("RANGE with an offset, for this type of ORDER BY column,");
 }
 
+// Days and months do not move a time of day.
+ExprPtr without_days(const ExprPtr& interval) {
+  static const Function function{
+      .name = "without days", .result = TypeId::kInterval, .body = [](const Call& call) {
+        Interval span = Interval::of(call[0]);
+        if (span.infinite_sign() == 0) span.days = span.months = 0;
+        return span.to_value(call.arena());
+      }};
+  return finish(
+      {.kind = ExprKind::kCall, .type = TypeId::kInterval, .args = {interval}, .function = &function});
+}
+
 Window::Bound bind_bound(QueryScope& scope, const PgQuery__WindowDef& over, bool is_end, Window& window) {
   const int options = over.frame_options >> (is_end ? 1 : 0);
   if ((options & kCurrentRow) != 0)
@@ -83,7 +96,7 @@ Window::Bound bind_bound(QueryScope& scope, const PgQuery__WindowDef& over, bool
   const auto [measured_as, offset_type] = range_types(key.expr->type.id);
   const auto coerced = scope.binder.try_coerce(offset, offset_type, Coercion::kImplicit);
   if (!coerced) throw unsupported("RANGE with an offset of this type", over.location);
-  offset = *coerced;
+  offset = key.expr->type.id == TypeId::kTime ? without_days(*coerced) : *coerced;
   window.measure = scope.binder.coerce(make_column(key.expr->type, 0), measured_as);
   return {kind, offset,
           scope.binder.bind_operator(precedes != key.order.descending ? "-" : "+", window.measure,

@@ -163,6 +163,9 @@ class WritePlanner {
     const PgQuery__MultiAssignRef& part = *value->multi_assign_ref;
     if (!NODE_IS(*part.source, ROW_EXPR))
       throw unsupported("assigning several columns from anything but a row");
+    for (const Node* item : NODES(*part.source->row_expr, args)) {
+      if (ends_in_star(*item)) throw unsupported("assigning several columns from a row with *");
+    }
     if (std::cmp_not_equal(part.source->row_expr->n_args, part.ncolumns)) {
       throw SqlError(sqlstate::kSyntaxError, "number of columns does not match number of values");
     }
