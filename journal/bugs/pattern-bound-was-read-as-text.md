@@ -10,4 +10,4 @@
 
 **Test.** `tests/differential/cases/pattern_bounds.sql`.
 
-**Cost.** A bound above 255 is now refused, as in PostgreSQL. An index over a pattern that was misread must be built again.
+**Cost.** An index over a pattern that was misread must be built again.

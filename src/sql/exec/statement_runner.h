@@ -20,7 +20,8 @@ struct NestedRequest {
   // As in a STABLE function: it must be a plain query, and sees just what the calling statement sees.
   // Otherwise it sees all that the transaction has written, and under READ COMMITTED the newest commits.
   bool is_stable = false;
-  VariableUses variables;  // Without any, the parameters go by their numbers.
+  VariableUses variables;   // Without any, the parameters go by their numbers.
+  bool may_commit = false;  // If it is a DO.
 };
 
 // Errors are thrown, and leave the transaction for the session to roll back. It must end before its caller

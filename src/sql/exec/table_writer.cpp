@@ -85,13 +85,15 @@ void TableWriter::limit_updates_to(std::vector<bool> assigned) {
   std::erase_if(updated_domain_columns_, [&](std::uint16_t column) { return !assigned[column]; });
   find_affected_indexes(assigned);
   if (!key_may_change_ && assigned_keys_.empty()) update_lock_ = txn::RowLock::kNoKeyUpdate;
-  if (triggers_) triggers_->limit_updates_to(assigned);
   std::vector<bool> changed = assigned;
   if (fires_before_row(Trigger::kUpdate)) {
     changed.assign(changed.size(), true);
     regenerated_.limit_to(changed);
     find_affected_indexes(changed);
+    for (std::size_t i = 0; i < assigned.size(); ++i)
+      assigned[i] = assigned[i] || table_.columns[i].generated;
   }
+  if (triggers_) triggers_->limit_updates_to(assigned);
   for (const auto& listener : listeners_) listener->limit_updates_to(changed);
 
   if (table_.partition_of == 0) return;

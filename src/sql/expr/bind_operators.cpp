@@ -138,8 +138,10 @@ ExprPtr NodeBinder::null_if(const PgQuery__AExpr& node) {
   const ExprPtr left = binder_.bind(*node.lexpr);
   const ExprPtr right = binder_.bind(*node.rexpr);
   // The result has the type that the operator takes on its left.
-  TypeId taken =
-      resolve_function("=", std::array{left->type.id, right->type.id}, node.location).parameters[0];
+  const std::array given{left->type.id, right->type.id};
+  TypeId taken = composite_comparison("=", given[0], given[1]) != nullptr
+                     ? kAnyElement
+                     : resolve_function("=", given, node.location, &binder_.environment_).parameters[0];
   if (is_polymorphic(taken)) taken = (left->type.id != kUnknown ? left : right)->type.id;
   const ExprPtr value = binder_.coerce(left, taken);
   const ExprPtr operand = finish({.kind = ExprKind::kOperand, .type = value->type});

@@ -20,6 +20,7 @@ struct Candidate {
   std::vector<std::size_t> places;   // For each argument, among Routine::arguments().
   bool spreads = false;              // The last arguments are the elements of a VARIADIC array.
   bool ambiguous = false;
+  bool has_domain_twin = false;  // A value has only its base type, so it cannot tell the two apart.
 };
 
 std::vector<std::string_view> argument_names(const PgQuery__FuncCall& call) {
@@ -86,6 +87,8 @@ class Overloads {
     for (const ExprPtr& arg : args) types.push_back(arg->type.id);
     const Candidate& chosen =
         candidates_[&choose_overload(name_, signatures_, types, location, &names) - signatures_.data()];
+    if (chosen.ambiguous && chosen.has_domain_twin)
+      throw unsupported("choosing between overloads that differ only by a domain", location);
     if (chosen.ambiguous) throw no_single_match(name_, types, true, &names).at(location);
     return chosen;
   }
@@ -108,6 +111,11 @@ class Overloads {
       return;
     if (earlier.spreads == candidate.spreads) {
       earlier.ambiguous = true;
+      earlier.has_domain_twin =
+          !std::ranges::equal(earlier.places, candidate.places, [&](auto one, auto other) {
+            return earlier.routine->arguments()[one]->type.domain ==
+                   candidate.routine->arguments()[other]->type.domain;
+          });
     } else if (earlier.spreads) {
       earlier = std::move(candidate);
     }
@@ -139,7 +147,8 @@ std::vector<ExprPtr> place_arguments(ExprBinder& binder, const Candidate& chosen
     args.back() =
         finish({.kind = ExprKind::kArray, .type = parameters.back()->type.type, .args = std::move(elements)});
   for (std::size_t i = 0; i < args.size(); ++i) {
-    if (!args[i]) args[i] = bind_stored(parameters[i]->default_text, parameters[i]->type.type, catalog);
+    const Type type = parameters[i]->type.type;
+    if (!args[i]) args[i] = binder.coerce(bind_stored(parameters[i]->default_text, type.id, catalog), type);
   }
   return args;
 }

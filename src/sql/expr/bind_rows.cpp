@@ -8,16 +8,6 @@
 #include "sql/types/json.h"
 
 namespace tideline::sql {
-namespace {
-
-std::vector<CompositeField> fields_for(const Expr& row, TypeId type, const Environment& environment) {
-  std::vector<CompositeField> fields = environment.fields_of_type(type);
-  if (2 * fields.size() == row.args.size()) return fields;
-  throw SqlError(sqlstate::kCannotCoerce, "cannot cast type record to {}", type_name(type, &environment))
-      .at(row.location);
-}
-
-}  // namespace
 
 std::optional<RowFields> NodeBinder::row_fields(const Node& node) {
   if (NODE_IS(node, COLUMN_REF) && !binder_.bind_variable(*node.column_ref))
@@ -68,7 +58,9 @@ ExprPtr NodeBinder::row_value(const PgQuery__RowExpr& node) {
 }
 
 ExprPtr ExprBinder::coerce_fields(const Expr& row, TypeId type, Coercion coercion) {
-  const std::vector<CompositeField> fields = fields_for(row, type, environment_);
+  const std::vector<CompositeField> fields = environment_.fields_of_type(type);
+  if (2 * fields.size() != row.args.size())
+    throw SqlError(sqlstate::kCannotCoerce, "cannot cast type record to {}", name_of(type)).at(row.location);
   RowFields coerced;
   for (std::size_t i = 0; i < fields.size(); ++i) {
     ExprPtr value = coerce(row.args[2 * i + 1], fields[i].type, coercion);
@@ -81,12 +73,17 @@ ExprPtr ExprBinder::coerce_fields(const Expr& row, TypeId type, Coercion coercio
 }
 
 ExprPtr ExprBinder::row_to_compare(const Expr& row, TypeId type) {
+  // One that does not fit stays a record. That is an error only once it meets a row that is not NULL.
+  const std::vector<CompositeField> fields = environment_.fields_of_type(type);
+  if (2 * fields.size() != row.args.size()) return finish(row);
   RowFields typed;
-  for (const CompositeField& field : fields_for(row, type, environment_)) {
+  for (const CompositeField& field : fields) {
     const ExprPtr& value = row.args[2 * typed.fields.size() + 1];
     const bool nests = is_untyped_row(*value) && is_composite(field.type.id);
-    typed.fields.emplace_back(field.name,
-                              nests ? row_to_compare(*value, field.type.id) : coerce(value, field.type.id));
+    const std::optional<ExprPtr> coerced =
+        nests ? row_to_compare(*value, field.type.id) : try_coerce(value, field.type.id, Coercion::kImplicit);
+    if (!coerced || (*coerced)->type.id != field.type.id) return finish(row);
+    typed.fields.emplace_back(field.name, *coerced);
   }
   Expr made = *make_row(type, typed, row.location);
   made.as_written = true;

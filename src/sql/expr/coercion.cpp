@@ -315,10 +315,16 @@ ExprPtr ExprBinder::bind_any(ExprKind kind, std::string_view name, const ExprPtr
         .at(location);
   }
   const std::array given = {left->type.id, info_of(array->type.id).element};
-  if (given[0] == given[1] && static_cast<Oid>(given[0]) >= kFirstRowType &&
-      composite_comparison(name, given[0], given[1]) != nullptr) {
-    const CompareOp op = bind_operator(name, left, left)->op;
-    return finish({.kind = kind, .op = op, .type = kBool, .location = location, .args = {left, array}});
+  const auto operand = [](Type type) { return finish({.kind = ExprKind::kOperand, .type = type}); };
+  if (!is_array(given[0]) && composite_comparison(name, given[0], given[1]) != nullptr) {
+    const ExprPtr list = given[1] == kUnknown ? coerce(array, array_of(given[0])) : array;
+    const ExprPtr element = operand(info_of(list->type.id).element);
+    const ExprPtr test = bind_operator(name, left, element, location);
+    const ExprPtr& row = test->args[0];
+    if (test->kind == ExprKind::kCompare)
+      return finish({.kind = kind, .op = test->op, .type = kBool, .location = location, .args = {row, list}});
+    return make_quantified(kind, {row, list, bind_operator(name, operand(row->type), element, location)},
+                           location);
   }
   const Function& function = resolve_function(name, given, location, &environment_);
   if (function.result != kBool) {
@@ -330,7 +336,6 @@ ExprPtr ExprBinder::bind_any(ExprKind kind, std::string_view name, const ExprPtr
     const ExprPtr list = coerce(array, array_of(function.parameters[1]));
     Type element = function.parameters[1];
     element.collation = list->type.collation;
-    const auto operand = [](Type type) { return finish({.kind = ExprKind::kOperand, .type = type}); };
     return make_quantified(
         kind, {value, list, apply(function, {operand(value->type), operand(element)}, location)}, location);
   }

@@ -106,8 +106,12 @@ ExprPtr select_field(const ExprPtr& row, std::string_view name, Environment& env
   const std::vector<CompositeField> fields = require_fields(source ? *source : *row, environment);
   const auto found = std::ranges::find(fields, name, &CompositeField::name);
   // The value itself keeps its collation, and may be a grouping key.
-  if (found != fields.end() && function_name(*row) == kMakeRow)
-    return row->args[2 * (found - fields.begin()) + 1];
+  if (found != fields.end() && function_name(*row) == kMakeRow) {
+    const ExprPtr& value = row->args[2 * (found - fields.begin()) + 1];
+    if (row->type.id == kRecord ||
+        std::ranges::count(row->args, ExprKind::kColumn, &Expr::kind) == std::ssize(fields))
+      return value;
+  }
   if (found != fields.end()) return select_field(row, *found, found - fields.begin(), fields.size());
   throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" not found in data type {}", name,
                  type_name(row->type.id, &environment))

@@ -355,6 +355,7 @@ FieldValue Activation::compute(const Formula& gathered) {
   const Expr& expr = *gathered.expr;
   if (expr.volatility != Volatility::kImmutable) runtime_.require_not_for_index();
   must_catch_up_ = expr.volatility == Volatility::kVolatile;
+  if (expr.volatility != Volatility::kImmutable) runtime_.heed_lock_timeout();
   Value value;
   if (gathered.calls_routines && is_volatile()) {
     const Runtime::SeenByCallees present(runtime_);
@@ -395,7 +396,8 @@ NestedRequest Activation::request_for(const Fragment& gathered) const {
           .types = {types_.data(), types_.size()},
           .values = {values_.data(), values_.size()},
           .is_stable = !is_volatile(),
-          .variables = {gathered.uses, program_.conflict}};
+          .variables = {gathered.uses, program_.conflict},
+          .may_commit = may_commit_};
 }
 
 std::unique_ptr<NestedStatement> Activation::start(const Source& source) {

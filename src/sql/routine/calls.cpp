@@ -52,8 +52,7 @@ class OwnSettings {
   }
 
   void restore() {
-    if (after_ == before_) return;
-    runtime_.settings.end_override(before_, after_);
+    if (after_ != before_) runtime_.settings.end_override(before_, after_);
     runtime_.heed_lock_timeout();
   }
 

@@ -282,6 +282,8 @@ Activation::Flow Activation::perform(const EndTransaction& step) {
             "Only a CALL or DO outside a transaction block may do that, and not in a block with EXCEPTION.");
   }
   runtime_.runner->end_transaction(step.commits);
+  runtime_.routine_steps =
+      0;  // That has checked. A call that now only returns must not be reported as cancelled.
   must_catch_up_ = true;
   return Flow::kOn;
 }

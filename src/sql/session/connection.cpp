@@ -36,7 +36,8 @@ Connection::Connection(Services& services, SharedStatements& statements, SlowLog
       block_(runtime_, portals_, gate_, killed_.get_token()),
       commands_(runtime_, portals_, block_),
       shared_(statements),
-      nested_(runtime_, block_, commands_, shared_),
+      nested_(runtime_, block_, commands_, shared_,
+              [this](bool committed_write) { transaction_renewed(committed_write); }),
       slow_log_(slow_log),
       shown_(id, login) {}
 
@@ -90,6 +91,7 @@ Diagnostic Connection::handle_failure(const SqlError& error, std::string_view ro
 }
 
 void Connection::abort_transaction() {
+  committed_inside_ = false;
   portals_.leave(true);
   runtime_.transaction.set_limits({});
   // That forgot the cancel of a kill, which must stop a long rollback to a savepoint.
@@ -136,7 +138,15 @@ void Connection::heed_interrupts() const {
     throw SqlError(sqlstate::kQueryCanceled, "canceling statement due to transaction timeout");
 }
 
+void Connection::transaction_renewed(bool committed_write) {
+  committed_inside_ = committed_inside_ || committed_write;
+  runtime_.transaction.set_limits({runtime_.settings.effects().lock_timeout,
+                                   std::min(statement_deadline_, timeouts_.transaction_deadline())});
+  if (cancelled_) runtime_.transaction.cancel();  // It has just forgotten that.
+}
+
 void Connection::set_limits(Instant start) {
+  statement_deadline_ = timeouts_.statement_deadline(start);
   runtime_.transaction.set_limits(timeouts_.limits_from(start));
   heed_interrupts();  // Only now, as the transaction has just forgotten any cancel.
 }
@@ -144,6 +154,7 @@ void Connection::set_limits(Instant start) {
 void Connection::begin_statement(const Node* statement) {
   const bool first = block_.state() == TransactionBlock::State::kNone;
   block_.admit(statement);
+  committed_inside_ = false;
   runtime_.statement_started =
       first ? block_.started_at() : std::max(block_.started_at(), now() - spent_preparing_);
   runtime_.statement_time = runtime_.transaction_time + std::chrono::duration_cast<std::chrono::microseconds>(
@@ -465,7 +476,8 @@ Outcome<PortalState> Connection::execute(std::string_view portal, std::uint32_t 
 
 Outcome<> Connection::sync() {
   return guarded([&] {
-    if (block_.state() == TransactionBlock::State::kImplicit) set_limits(now());
+    // An error would tell the client that what a procedure has committed was rolled back.
+    if (block_.state() == TransactionBlock::State::kImplicit && !ended_with_own_commit()) set_limits(now());
     block_.end_implicit();
     become_idle();
   });

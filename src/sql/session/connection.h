@@ -48,7 +48,9 @@ class Connection final : public Session {
   Outcome<> release_output() override;
   [[nodiscard]] Mailbox* mailbox() override;
   void take_notifications(const Mailbox::Deliver& deliver) override;
-  [[nodiscard]] bool has_just_committed() const override { return gate_.has_just_committed(); }
+  [[nodiscard]] bool has_just_committed() const override {
+    return gate_.has_just_committed() || ended_with_own_commit();
+  }
   [[nodiscard]] bool holds_row_locks() const override { return runtime_.transaction.has_written(); }
   [[nodiscard]] bool last_answer_was_a_read() const override { return gate_.released_a_read(); }
   [[nodiscard]] Instant idle_deadline() const override { return timeouts_.idle_deadline(has_executed_); }
@@ -85,6 +87,11 @@ class Connection final : public Session {
   // Throws for a kill, a cancel or the transaction's timeout, which short statements never stop to look for.
   void heed_interrupts() const;
   void set_limits(Instant start);
+  // For a transaction that begins in the middle of a statement.
+  void transaction_renewed(bool committed_write);
+  [[nodiscard]] bool ended_with_own_commit() const {
+    return committed_inside_ && !runtime_.transaction.has_written();
+  }
   void begin_statement(const Node* statement);
   // Around Parse, Describe and Bind, which may wait for locks. Their time counts as their statement's.
   void begin_preparing(const Prepared& prepared);
@@ -138,7 +145,9 @@ class Connection final : public Session {
 
   std::string_view error_text_;  // What an error's location refers to.
   Instant statement_ended_ = now();
-  Duration spent_preparing_{};  // Since the last Execute or Sync.
+  Instant statement_deadline_ = kNever;
+  bool committed_inside_ = false;  // The last statement has committed a write, as a procedure may.
+  Duration spent_preparing_{};     // Since the last Execute or Sync.
   bool running_ = false;
   bool has_executed_ = false;  // Since it was last idle.
   bool ran_long_ = false;      // The last statement that had a plan.

@@ -51,7 +51,8 @@ class NestedStatements::Running final : public NestedStatement {
                !query.is_immutable || query.is_volatile || !query.tables.empty()) {
       runtime_.require_not_for_index();
     }
-    const std::optional<std::string> tag = owner_.commands_.start(portal_, true);
+    const std::optional<std::string> tag =
+        owner_.commands_.start(portal_, !request.may_commit || !NODE_IS(*portal_.prepared->node, DO_STMT));
     if (tag && tag->starts_with("SELECT "))
       rows_ = std::stoull(tag->substr(tag->find(' ')));  // CREATE TABLE AS.
     if (tag) portal_.finish();
@@ -67,6 +68,10 @@ class NestedStatements::Running final : public NestedStatement {
 
   [[nodiscard]] bool is_reading(Oid table) const {
     return portal_.is_reading(table) || std::ranges::count(looped_over_, table, &RelationLock::relation) > 0;
+  }
+  [[nodiscard]] bool changes_rows() const {
+    return writes() ||
+           (NODE_IS(*portal_.prepared->node, SELECT_STMT) && has_writes_in_with(*portal_.prepared->node));
   }
   [[nodiscard]] bool returns_rows() const override { return portal_.prepared->columns.has_value(); }
   [[nodiscard]] bool writes() const override {
@@ -162,13 +167,15 @@ std::optional<SqlError> NestedStatements::attempt(const std::function<void()>& b
 }
 
 void NestedStatements::end_transaction(bool commits) {
-  if (std::ranges::any_of(open_, &Running::writes))
+  if (std::ranges::any_of(open_, &Running::changes_rows))
     throw SqlError(sqlstate::kNotInPrerequisiteState,
                    "cannot end a transaction inside a loop that is not read-only");
   for (Running* statement : std::vector(open_)) statement->hold();
   runtime_.check_interrupts();
+  const bool commits_write = commits && runtime_.transaction.has_written();
   commits ? block_.end_implicit() : block_.fail();
   block_.admit(nullptr);
+  on_new_transaction_(commits_write);
 }
 
 bool NestedStatements::is_using(Oid table) const {

@@ -9,8 +9,13 @@ namespace tideline::sql {
 
 class NestedStatements final : public StatementRunner {
  public:
-  NestedStatements(Runtime& runtime, TransactionBlock& block, Commands& commands, SharedStatements& shared)
-      : runtime_(runtime), block_(block), commands_(commands), shared_(shared) {
+  NestedStatements(Runtime& runtime, TransactionBlock& block, Commands& commands, SharedStatements& shared,
+                   std::function<void(bool committed_write)> on_new_transaction)
+      : runtime_(runtime),
+        block_(block),
+        commands_(commands),
+        shared_(shared),
+        on_new_transaction_(std::move(on_new_transaction)) {
     runtime.runner = this;
   }
   NestedStatements(const NestedStatements&) = delete;
@@ -33,6 +38,7 @@ class NestedStatements final : public StatementRunner {
   TransactionBlock& block_;
   Commands& commands_;
   SharedStatements& shared_;
+  std::function<void(bool committed_write)> on_new_transaction_;
   std::vector<Running*> open_;
 };
 

@@ -80,6 +80,8 @@ Value from_integer(const Call& call) {
 }  // namespace
 
 void add_bit_functions(FunctionTable& table) {
+  table.refuse("overlay", {kBit, kBit, kInt4});
+  table.refuse("overlay", {kBit, kBit, kInt4, kInt4});
   table.add("&", {kBit, kBit}, kBit, combine<std::logical_and<>>);
   table.add("|", {kBit, kBit}, kBit, combine<std::logical_or<>>);
   table.add("#", {kBit, kBit}, kBit, combine<std::not_equal_to<>>);

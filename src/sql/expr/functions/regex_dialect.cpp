@@ -11,7 +11,7 @@ namespace tideline::sql {
 namespace {
 
 constexpr char32_t kFirstNonAscii = 0x80;
-constexpr int kMostRepetitions = 255;
+constexpr int kMostRepetitions = 1000;                   // RE2's limit. PostgreSQL's is 255.
 constexpr std::size_t kMostTranslatedBytes = 16 * kMiB;  // RE2 would refuse far less.
 
 SqlError invalid_regex(std::string_view why) {
