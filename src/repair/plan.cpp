@@ -107,6 +107,9 @@ RepairPlan plan_at_once(const RepairFacts& facts) {
     plan.waits_for_record =
         !primary.recorded() && end > Lsn() && !can_adopt && facts.state.condition != Condition::kResyncing;
     plan.log_from = new_log_start(facts, end == Lsn() || facts.resync == ResyncCause::kLogGone);
+    // Without its log, a sound node's pages would be no copy until the resync ends.
+    if (facts.resync == ResyncCause::kAsked && can_adopt && end > Lsn() && !plan.predates_restore)
+      plan.log_from = std::min(plan.log_from, fork);
     plan.resumes = !plan.predates_restore && mark_holds(facts);
     if (plan.resumes && facts.resync != ResyncCause::kLogGone) {
       // Those pages need the log from their replay start on, though nobody else may.

@@ -157,6 +157,14 @@ TEST_F(Planning, NoPlanMakesAStarvedPrimaryWaitForPages) {
   EXPECT_TRUE(with_log_to(101).log_first);
 }
 
+TEST_F(Planning, ASoundNodeThatLagsKeepsItsLogThroughAResync) {
+  facts_.resync = ResyncCause::kAsked;
+  primary_.needed_by_others = Lsn(300);
+  EXPECT_EQ(with_log_to(100).log_from, Lsn(100));
+  state_.condition = Condition::kUnusable;
+  EXPECT_EQ(with_log_to(100).log_from, Lsn(300));
+}
+
 TEST_F(Planning, ANewLogStartsWhereTheOthersNeedItUnlessTheArchiveServesThem) {
   facts_.resync = ResyncCause::kAsked;
   primary_.needed_by_others = Lsn(40);
