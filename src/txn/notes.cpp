@@ -94,6 +94,7 @@ Result<TransactionId> Transaction::claim_id() {
   if (!has_written()) {
     TRY(state_->prepare_write({}, false));
     TRY(state_->append(SpaceRecord::of(RecordType::kFreeNothing, {}, 0)));
+    state_->writes_for_id = state_->reader.own.writes;
   }
   depend_on(state_->database.cache.log().end());  // That covers the record of its range of numbers.
   return state_->lane.id();

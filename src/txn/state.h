@@ -49,6 +49,7 @@ class TransactionState {
 
   bool looked = false;  // See Transaction::take_look().
   bool open = false;
+  std::uint64_t writes_for_id = 0;  // By Transaction::claim_id().
   Isolation isolation = Isolation::kReadCommitted;
   std::optional<Snapshot::View> first_view;  // REPEATABLE READ's, and held.
   std::vector<Lsn> held_positions;

@@ -204,6 +204,7 @@ void TransactionState::end(Lsn commit_or_aborted) {
   if (first_view) let_go(first_view->oldest());
   first_view.reset();
   reader.own = {};
+  writes_for_id = 0;
   meta_page = {};
   summary.truncate({});
   spoiled_since = kUnspoiled;
@@ -235,6 +236,9 @@ bool Transaction::open() const { return state_->open; }
 Lsn Transaction::dependency() const { return state_->reader.dependency; }
 bool Transaction::take_look() { return std::exchange(state_->looked, false); }
 bool Transaction::has_written() const { return state_->lane.has_records(); }
+bool Transaction::has_written_data() const {
+  return has_written() && state_->reader.own.writes > state_->writes_for_id;
+}
 bool Transaction::wrote(const RowHeader& version) const {
   return state_->lane.started() && version.writer == state_->lane.id();
 }

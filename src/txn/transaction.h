@@ -203,6 +203,8 @@ class Transaction {
   // locked, or used a sequence. What it learnt holds only if this node was still the primary (I11).
   [[nodiscard]] bool take_look();
   [[nodiscard]] bool has_written() const;
+  // The same, but claim_id() alone does not count.
+  [[nodiscard]] bool has_written_data() const;
   // Whether the version is this transaction's, which then holds its row.
   [[nodiscard]] bool wrote(const RowHeader& version) const;
 

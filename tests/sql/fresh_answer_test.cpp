@@ -31,6 +31,27 @@ TEST_F(FreshAnswerTest, ARowParameterIsReadByThePresentSchema) {
   EXPECT_EQ(run("batch", {R"x({"(2,1)"})x"}), "1|2");
 }
 
+TEST_F(FreshAnswerTest, AStatementHasTheTypesOfTheMomentThatItReads) {
+  given("CREATE TABLE entries AS SELECT timestamp '2027-01-04 10:00' AS at, 'x' AS memo");
+  const std::string back = fmt::format("SET tideline.as_of = '{}'", node.storage.log->end());
+  given("ALTER TABLE entries ALTER at TYPE date, DROP memo");
+  const std::string count = "SELECT count(*) FROM entries WHERE at < $1";
+  const std::string noon = "2027-01-04 12:00";
+  prepare("today", count);
+  prepare("told", count);
+  EXPECT_TRUE(sql.session->describe_statement("told") && sql.session->sync());
+  given(back);
+  prepare("then", count);
+  prepare("all", "TABLE entries");
+  EXPECT_EQ(run("then", {noon}), "1");
+  EXPECT_EQ(run("today", {noon}), "1");
+  EXPECT_EQ(run("told", {noon}), "0A000");
+  EXPECT_EQ(run("all", {}), "2027-01-04 10:00:00|x");
+  given("RESET tideline.as_of");
+  for (const std::string_view name : {"then", "today", "told"}) EXPECT_EQ(run(name, {noon}), "0") << name;
+  EXPECT_EQ(run("all", {}), "0A000");
+}
+
 TEST_F(FreshAnswerTest, ARollupKeepsItsKeysWhenTheirLiteralsVary) {
   given("CREATE TABLE t AS SELECT 10 AS n");
   for (int turn = 0; turn < 10; ++turn) {

@@ -190,6 +190,11 @@ TEST_F(SessionTest, ProvisionalAnswersLeaveAtOnceButNoEndOfTheirTransactionDoes)
   TestSession reader(node);
   reader("BEGIN; SET tideline.confirm = 'commit'; SELECT n FROM t WHERE id = 1");
   EXPECT_TRUE(is_held(reader));
+  TestSession numbered(node);
+  numbered("SET tideline.confirm = 'commit'");
+  ASSERT_TRUE(numbered.session->release_output());
+  numbered("BEGIN READ ONLY; SELECT pg_current_xact_id(); SELECT n FROM t WHERE id = 1");
+  EXPECT_TRUE(is_held(numbered));
 }
 
 TEST_F(SessionTest, TheCurrentPositionCoversACommitOfTheSameRoundTrip) {

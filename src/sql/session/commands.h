@@ -18,6 +18,14 @@ class Commands {
   // Infers the types of parameters, and finds the columns of the result. Whatever a client is told must be
   // found under the statement's locks, or it would be that of a table which DDL is just replacing.
   void describe(Prepared& prepared, Locks locks = Locks::kTaken);
+  // The same, for a statement that the client may run again under another tideline.as_of.
+  void describe_for_moment(Prepared& prepared);
+  [[nodiscard]] bool is_of_other_moment(const Prepared& prepared) const {
+    return prepared.origin && prepared.origin->moment != runtime_.settings.effects().as_of;
+  }
+  // Prepares such a statement again. Throws ResultChanged if the client knows types that no longer hold.
+  void follow_moment(std::string_view name);
+  void types_were_told(std::string_view name);
   // Throws ResultChanged if the columns are no longer those that it was prepared with.
   void check_description(Prepared& prepared);
   // Gives a provisional statement its later types, once the transaction that prepared it has ended. Throws
@@ -44,6 +52,7 @@ class Commands {
   struct Named {
     std::shared_ptr<Prepared> prepared;
     MemoryCharge memory;
+    bool types_were_told = false;
   };
 
   std::unique_ptr<Plan> plan_to_describe(Prepared& prepared, Locks locks);

@@ -323,7 +323,7 @@ std::shared_ptr<Prepared> Connection::prepare(std::string_view text,
       std::make_shared<Prepared>(script, script->statements().empty() ? nullptr : script->statements()[0]);
   begin_preparing(*prepared);
   commands_.declare_parameters(*prepared, parameter_types);
-  commands_.describe(*prepared);
+  commands_.describe_for_moment(*prepared);
   end_preparing();
   const bool reusable =
       prepared->plannable ||
@@ -345,9 +345,10 @@ Outcome<> Connection::parse(std::string_view statement, std::string_view text,
 
 std::shared_ptr<Prepared>& Connection::use_statement(std::string_view name, bool to_describe) {
   std::shared_ptr<Prepared>& prepared = commands_.find_statement(name);
-  if (prepared->provisional) [[unlikely]] {
+  if (prepared->provisional || commands_.is_of_other_moment(*prepared)) [[unlikely]] {
     begin_preparing(*prepared);
-    commands_.renew(prepared, to_describe);
+    commands_.follow_moment(name);
+    if (prepared->provisional) commands_.renew(prepared, to_describe);
     end_preparing();
   }
   return prepared;
@@ -384,6 +385,7 @@ Outcome<StatementDescription> Connection::describe_statement(std::string_view st
     const std::optional<Untold> untold = take_untold(statement);
     if (untold && named->plannable && !runtime_.mode.repeatable()) keep_for_bind(named, *untold);
     Prepared& prepared = *named;
+    commands_.types_were_told(statement);
     if (prepared.provisional) prepared.provisional->were_told = true;
     if (prepared.plannable && prepared.columns && !untold) {
       begin_preparing(prepared);

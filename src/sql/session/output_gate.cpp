@@ -39,7 +39,7 @@ Result<> OutputGate::wait_until(const Watermark& mark) const {
 
 // Not while the output also reports an earlier transaction, or an advisory lock.
 bool OutputGate::answers_provisionally() const {
-  return runtime_.settings.effects().confirms_at_commit && runtime_.transaction.has_written() &&
+  return runtime_.settings.effects().confirms_at_commit && runtime_.transaction.has_written_data() &&
          !holds_an_end_ && !runtime_.claims_leadership;
 }
 

@@ -217,6 +217,7 @@ std::shared_ptr<Prepared> Prepared::twin() const {
   made->is_cursor = is_cursor;
   made->parameters = parameters;
   made->columns = columns;
+  made->origin = origin;
   made->needs_describe = needs_describe;
   made->known_keys_ = known_keys();
   made->described_catalog_ = described_catalog_;

@@ -139,6 +139,12 @@ class Prepared {
     bool columns_are_known = false;  // Some drivers keep those of its first run.
   };
   std::unique_ptr<Provisional> provisional;
+  // The types that the client gave, and the tideline.as_of under which the others were inferred.
+  struct Origin {
+    ParameterTypes given;
+    std::string moment;
+  };
+  std::shared_ptr<const Origin> origin;
   // Its columns are no longer those of its first run. It gives rows only to a client that asks for them anew.
   bool needs_describe = false;
 

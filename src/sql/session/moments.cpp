@@ -1,0 +1,34 @@
+// A client's prepared statement has the types of the moment that its session reads: see tideline.as_of.
+#include "sql/session/commands.h"
+
+namespace tideline::sql {
+
+void Commands::describe_for_moment(Prepared& prepared) {
+  Prepared::Origin origin{prepared.parameters, runtime_.settings.effects().as_of};
+  describe(prepared);
+  if (runtime_.mode.in_past()) prepared.provisional.reset();  // Later transactions see no later definitions.
+  if (prepared.plannable || !prepared.parameters.are_read_like(origin.given))
+    prepared.origin = std::make_shared<const Prepared::Origin>(std::move(origin));
+}
+
+void Commands::follow_moment(std::string_view name) {
+  const auto found = statements_.find(name);
+  if (found == statements_.end() || !is_of_other_moment(*found->second.prepared)) return;
+  const Prepared& old = *found->second.prepared;
+  auto fresh = std::make_shared<Prepared>(old.script, old.node);
+  fresh->text = old.text;
+  fresh->parameters = old.origin->given;
+  fresh->parameters.literals = old.parameters.literals;
+  describe_for_moment(*fresh);
+  if (found->second.types_were_told && !fresh->parameters.are_read_like(old.parameters))
+    throw ResultChanged();
+  fresh->needs_describe = old.needs_describe || !fresh->has_result_of(old);
+  found->second.prepared = std::move(fresh);
+}
+
+void Commands::types_were_told(std::string_view name) {
+  if (const auto found = statements_.find(name); found != statements_.end())
+    found->second.types_were_told = true;
+}
+
+}  // namespace tideline::sql
