@@ -76,16 +76,23 @@ void fields(auto& io, Is<PartitionBound> auto& x) {
 void fields(auto& io, Is<Table> auto& x) {
   io(x.oid, x.name, x.owner, x.tree, x.grants, x.comment, x.columns, x.indexes, x.checks);
   // A foreign key's own record has no place for further fields.
-  std::map<Oid, Oid> inherited_keys;
+  std::map<Oid, Oid> origins;
   for (const ForeignKey& key : x.foreign_keys) {
-    if (key.inherited_from != 0) inherited_keys[key.oid] = key.inherited_from;
+    if (key.inherited_from != 0) origins[key.oid] = key.inherited_from;
+  }
+  // So that 0.5.0 can read the record, the columns that own their NOT NULL are listed here. No oid is so
+  // small.
+  for (Oid column = 0; column < x.columns.size(); ++column) {
+    if (x.columns[column].owns_not_null) origins[column] = 0;
   }
   io.optional(x.foreign_keys, x.children, x.dropped_columns, usually(x.schema, kPublicSchemaOid),
               x.newest_child_key, x.memberships, usually(x.replica_identity, ReplicaIdentity::kDefault),
               x.identity_index, x.triggers, x.persistence, x.on_commit, x.partitioning, x.partition_key.parts,
-              x.partition_of, x.bound, inherited_keys, x.materialized, x.unpopulated);
+              x.partition_of, x.bound, origins, x.materialized, x.unpopulated);
   if constexpr (std::same_as<decltype(x), Table&>) {
-    for (ForeignKey& key : x.foreign_keys) key.inherited_from = inherited_keys[key.oid];
+    for (ForeignKey& key : x.foreign_keys) key.inherited_from = origins[key.oid];
+    for (Oid column = 0; column < x.columns.size(); ++column)
+      x.columns[column].owns_not_null = origins.contains(column);
   }
 }
 

@@ -45,6 +45,7 @@ struct Column {
   std::string not_null_comment;
   Oid domain = 0;          // If it has one, `type` is the domain's base type.
   bool generated = false;  // Then `default_value` computes it from the rest of its row, and is no default.
+  bool owns_not_null = false;  // In a partition: it stays if the parent loses its NOT NULL.
 };
 
 // Older rows hold its value until ColumnEraser has come by. It is passed over.

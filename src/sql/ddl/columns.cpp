@@ -160,7 +160,7 @@ void TableEditor::apply_column_options(std::uint16_t column, const PgQuery__Colu
     if (is_identity) set_not_null(column, true);
     if (is_identity) add_identity(column, constraint);
     if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_NOTNULL) {
-      set_not_null(column, true);
+      declare_not_null(column);
       if (*constraint.conname != '\0') name_not_null(table_.columns[column], constraint.conname);
     }
     nullable = nullable || constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_NULL;
@@ -251,8 +251,14 @@ void TableEditor::set_not_null(std::uint16_t index, bool required) {
   }
   column.not_null = required;
   if (required) return;
+  column.owns_not_null = false;
   column.not_null_name = column.not_null_comment = "";
   unverified_.not_null.erase(column.name);
+}
+
+void TableEditor::declare_not_null(std::uint16_t column) {
+  set_not_null(column, true);
+  table_.columns[column].owns_not_null = table_.partition_of != 0;
 }
 
 Sequence TableEditor::identity_sequence(std::uint16_t column) {

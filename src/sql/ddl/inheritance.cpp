@@ -106,6 +106,7 @@ void TableEditor::inherit_column(const Column& column) {
   Column& own = table_.columns.emplace_back(column);
   own.comment = own.not_null_comment = "";
   own.missing = {};
+  own.owns_not_null = false;
   if (is_new()) return;
   if (own.not_null) unverified_.not_null.insert(own.name);
   add_domain_constraints(change_.catalog(), own.domain, own.name, unverified_);
@@ -122,6 +123,7 @@ void TableEditor::leave_parent() {
   table_.partition_of = 0;
   table_.bound = {};
   for (Column& column : table_.columns) {
+    column.owns_not_null = false;
     if (std::exchange(column.identity, Identity::kNone) != Identity::kNone) column.default_value = {};
   }
   for (Index& index : table_.indexes) index.inherited_from = 0;
@@ -146,11 +148,12 @@ void TableEditor::follow_columns(const Table& parent_before, const Table& parent
       std::tie(own.identity, own.default_value) = std::tie(theirs.identity, theirs.default_value);
 
     const auto earlier = parent_before.find_column(theirs.name);
+    const bool was_inherited = earlier && parent_before.columns[*earlier].not_null;
     if (!theirs.not_null) {
-      if (earlier && parent_before.columns[*earlier].not_null && !table_.in_key(number))
-        set_not_null(number, false);
+      if (was_inherited && !own.owns_not_null && !table_.in_key(number)) set_not_null(number, false);
       continue;
     }
+    if (earlier && !was_inherited && own.not_null) own.owns_not_null = true;
     if (!own.not_null && is_being_attached())
       throw SqlError(sqlstate::kDatatypeMismatch,
                      R"(column "{}" in child table "{}" must be marked NOT NULL)", own.name, table_.name);

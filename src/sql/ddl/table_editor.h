@@ -20,6 +20,7 @@ class TableEditor {
   void change_type(std::uint16_t column, const PgQuery__ColumnDef& definition);
   void set_default(std::uint16_t column, const Node* expression);
   void set_not_null(std::uint16_t column, bool required);
+  void declare_not_null(std::uint16_t column);  // As the table's own, even if it also inherits that.
   void add_identity(std::uint16_t column, const PgQuery__Constraint& constraint);
   void drop_identity(std::uint16_t column, bool missing_ok);
   void alter_identity(std::uint16_t column, NodeList options);

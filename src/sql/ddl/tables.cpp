@@ -113,7 +113,7 @@ void apply(SchemaChange& change, TableEditor& editor, const PgQuery__AlterTableC
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
       return editor.set_default(require_column(table, command.name), command.def);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
-      return editor.set_not_null(require_column(table, command.name), true);
+      return editor.declare_not_null(require_column(table, command.name));
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
       return editor.set_not_null(require_column(table, command.name), false);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
