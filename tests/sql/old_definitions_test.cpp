@@ -51,6 +51,7 @@ TEST_P(OldCodeTest, ADroppedFunctionDoesNotRunAsItsCaller) {
   stay_at_this_moment(dev);
   given("DROP FUNCTION who");
   EXPECT_EQ(ask(admin, "SELECT who()"), "dev");
+  EXPECT_EQ(ask(dev, "SELECT who()"), refusal());
 }
 
 TEST_P(OldCodeTest, ADroppedViewDoesNotReadAsTheOwnerOfTheViewAroundIt) {
@@ -82,7 +83,7 @@ TEST_P(OldCodeTest, ANewRightDoesNotReachWhatWasRemovedBeforeIt) {
            CREATE OR REPLACE FUNCTION card() RETURNS text SECURITY DEFINER LANGUAGE sql AS 'TABLE report';
            ALTER TABLE handed_over DROP number, OWNER TO dev; TRUNCATE emptied;
            GRANT SELECT ON report, emptied TO dev; GRANT EXECUTE ON FUNCTION card TO dev)");
-  for (const std::string source : {"report", "handed_over", "emptied"})
+  for (const std::string source : {"report", "card()", "handed_over", "emptied"})
     EXPECT_EQ(ask(dev, "SELECT * FROM " + source), refusal()) << source;
 }
 

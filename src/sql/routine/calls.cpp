@@ -83,9 +83,7 @@ struct Invocation {
 Value invoke(Runtime& runtime, Oid oid, const Invocation& call, Arena& arena) {
   const Catalog& catalog = runtime.catalog();  // The caller's frame keeps it.
   const Routine& routine = require_routine(catalog, oid);
-  if (call.trigger_table == 0 && !runtime.may(catalog, routine, privilege::kExecute))
-    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for {} {}", routine.kind(),
-                   routine.name);
+  if (call.trigger_table == 0) runtime.require(catalog, routine, privilege::kExecute);
   if (routine.strict && std::ranges::any_of(call.arguments, &Value::is_null) && call.trigger_table == 0)
     return {};
 
