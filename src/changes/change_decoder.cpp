@@ -3,8 +3,23 @@
 #include <algorithm>
 
 #include "changes/pgoutput.h"
+#include "txn/database.h"
+#include "txn/summary.h"
 
 namespace tideline::changes {
+namespace {
+
+bool wrote_rows(ByteView encoded) {
+  const auto summary = sql::must(txn::CommitSummary::decode(encoded));
+  const auto is_row = [](const txn::CommitSummary::Write& write) {
+    return write.tree_serial != 0 && write.operation != txn::Operation::kCreateTree &&
+           !txn::is_catalog_tree(make_tree_id(write.tree_serial, 0));
+  };
+  return !summary.names_every_tree || std::ranges::any_of(summary.writes, is_row) ||
+         std::ranges::any_of(summary.later_kinds, is_row);
+}
+
+}  // namespace
 
 class ChangeDecoder::State {
  public:
@@ -16,6 +31,11 @@ class ChangeDecoder::State {
 
   [[nodiscard]] Lsn position() const { return marks_.back().position; }
   [[nodiscard]] Lsn timeline_start() const { return timeline_start_; }
+
+  void watch_commits(Lsn until, std::function<void()> on_meeting) {
+    watched_until_ = until;
+    on_watched_ = std::move(on_meeting);
+  }
 
   void feed(ByteView records, const MessageSink& sink) {
     RecordCursor cursor(records, position());
@@ -72,6 +92,8 @@ class ChangeDecoder::State {
 
   void commit(const Record& record, const MessageSink& sink) {
     const CommitPayload payload = sql::must(CommitPayload::decode(record.payload));
+    if (record.end > options_.confirmed && record.end <= watched_until_ && wrote_rows(payload.summary))
+      on_watched_();
     const auto entry = open_.find(txn::TransactionId{payload.transaction});
     if (entry == open_.end()) return;
     if (record.end > options_.confirmed && !options_.publications.empty()) {
@@ -104,6 +126,8 @@ class ChangeDecoder::State {
   std::size_t memory_bytes_ = 0;  // Of `open_`.
   std::vector<Mark> marks_;
   Lsn timeline_start_;
+  Lsn watched_until_;
+  std::function<void()> on_watched_;
 };
 
 ChangeDecoder::ChangeDecoder(sql::Services& services, const sql::FormatContext& format,
@@ -112,6 +136,9 @@ ChangeDecoder::ChangeDecoder(sql::Services& services, const sql::FormatContext& 
 ChangeDecoder::~ChangeDecoder() = default;
 
 void ChangeDecoder::feed(ByteView records, const MessageSink& sink) { state_->feed(records, sink); }
+void ChangeDecoder::watch_commits(Lsn until, std::function<void()> on_meeting) {
+  state_->watch_commits(until, std::move(on_meeting));
+}
 Lsn ChangeDecoder::position() const { return state_->position(); }
 Lsn ChangeDecoder::timeline_start() const { return state_->timeline_start(); }
 Lsn ChangeDecoder::restart_for(Lsn confirmed) const { return state_->restart_for(confirmed); }

@@ -289,6 +289,11 @@ std::string_view SlotService::run(Runtime& session, const StartReplication& comm
     session.warn(sqlstate::kNotInPrerequisiteState,
                  fmt::format("publication \"{}\" does not exist, so it has no new changes", name));
   }
+  // A standby's list of slots may be too old to show this.
+  if (const Lsn confirmed = held->slot().confirmed; command.from != Lsn() && command.from < confirmed) {
+    session.notice(sqlstate::kNotInPrerequisiteState,
+                   fmt::format("{} has already been streamed, so it starts at {}", command.from, confirmed));
+  }
   step_aside();
   SavedLog log(database_.cache(), links_.open_archive, session.killed());
   send_stream(session, *held, log, command);

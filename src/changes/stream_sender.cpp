@@ -2,6 +2,7 @@
 
 #include "changes/change_decoder.h"
 #include "changes/message.h"
+#include "sql/catalog/publications.h"
 #include "sql/exec/runtime.h"
 
 namespace tideline::changes {
@@ -26,6 +27,7 @@ class StreamSender {
         client_(session.client),
         lease_(lease),
         log_(log),
+        unreported_(command.publications),
         timeout_(1ms * sql::parse_milliseconds("wal_sender_timeout",
                                                session.setting("wal_sender_timeout").value_or(""))),
         confirmed_(lease.slot().confirmed),
@@ -43,6 +45,7 @@ class StreamSender {
     while (true) {
       attend();
       const ByteView records = read_for_slot(log_, decoder_.position());
+      if (!records.empty()) watch_publications();
       decoder_.feed(records, sink);
       pass_decoded_log();
       if (!records.empty()) continue;
@@ -58,6 +61,24 @@ class StreamSender {
   }
 
  private:
+  // As PostgreSQL, it warns of a publication that did not exist when rows were written. Nothing in the log
+  // shows that, so it goes by the catalog, which is at least as new as the records.
+  void watch_publications() {
+    txn::Transaction brief(session_.services.database);
+    brief.begin();
+    const sql::CatalogPtr catalog = session_.services.catalogs.get(brief, must(brief.latest_snapshot()));
+    std::pair<Lsn, std::string> youngest;
+    for (const std::string& name : unreported_) {
+      const sql::Publication* found = sql::find_publication(*catalog, name);
+      youngest = std::max(youngest, {found != nullptr ? Lsn(found->named_at) : Lsn::max(), name});
+    }
+    decoder_.watch_commits(youngest.first, [this, name = youngest.second] {
+      if (std::erase(unreported_, name) == 0) return;
+      session_.warn(sql::sqlstate::kNotInPrerequisiteState,
+                    fmt::format("publication \"{}\" is missing, or newer than some changes", name));
+    });
+  }
+
   // A timeline whose primary has let no client in may be abandoned, and its positions used again, while
   // slots stay valid. Such a primary renews no lease.
   void pass_decoded_log() {
@@ -159,6 +180,7 @@ class StreamSender {
   sql::Client& client_;
   SlotLease& lease_;
   SavedLog& log_;
+  std::vector<std::string> unreported_;  // The publications of which it has not warned.
   const Duration timeout_;
   Lsn confirmed_;
   Lsn sent_;  // The client has been sent, or did not want, every commit up to here.

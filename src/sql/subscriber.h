@@ -42,6 +42,7 @@ struct SubscriptionActivity {
   std::uint64_t apply_errors = 0;
   std::uint64_t copy_errors = 0;
   std::optional<Diagnostic> error;  // Until it gets further. Its detail may show rows.
+  Lsn failed_before;                // What stopped the stream lies before this position of the publisher.
 };
 
 // Thread-safe. Throws SqlError. Nothing here is part of the session's transaction.
@@ -55,6 +56,7 @@ class Subscriber {
   [[nodiscard]] virtual std::vector<TableName> published_tables(Runtime& session,
                                                                 const Subscription& subscription) = 0;
   [[nodiscard]] virtual PublisherPosition create_slot(Runtime& session, const Subscription& subscription) = 0;
+  [[nodiscard]] virtual PublisherPosition locate_slot(Runtime& session, const Subscription& subscription) = 0;
   virtual void drop_slot(Runtime& session, const Subscription& subscription) = 0;
 
   // From now on, workers follow the catalog.

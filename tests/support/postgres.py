@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from harness import ROOT, skip_without
+from psycopg.conninfo import conninfo_to_dict
 
 from bench.tools import free_ports
 
@@ -21,8 +22,8 @@ def postgres_program(name):
 
 
 @contextmanager
-def running_postgres(folder, options=""):
-    """Gives its conninfo. `folder` must not exist yet."""
+def running_postgres(folder, options="", copy_of=None):
+    """Gives its conninfo. `folder` must not exist yet. A copy is a standby that gets no more log."""
     postgres_program("initdb")
     folder.mkdir(0o700)
     as_owner = []
@@ -38,11 +39,15 @@ def running_postgres(folder, options=""):
         command = [*as_owner, postgres_program(program), "-D", folder / "data", *words]
         subprocess.run(command, check=True, cwd=folder, stdout=subprocess.DEVNULL)
 
-    password = secrets.token_hex(16)
-    (folder / "password").write_text(password)
-    login = ["--username=postgres", "--auth=scram-sha-256", "--pwfile", folder / "password"]
-    locale = ["--locale=C", "--locale-provider=builtin", "--builtin-locale=C.UTF-8"]
-    run("initdb", *login, *locale, "--encoding=UTF8", "--no-sync")
+    password = conninfo_to_dict(copy_of)["password"] if copy_of else secrets.token_hex(16)
+    if copy_of:
+        run("pg_basebackup", "--dbname", copy_of, "--checkpoint=fast", "--no-sync")
+        (folder / "data/standby.signal").touch()
+    else:
+        (folder / "password").write_text(password)
+        login = ["--username=postgres", "--auth=scram-sha-256", "--pwfile", folder / "password"]
+        locale = ["--locale=C", "--locale-provider=builtin", "--builtin-locale=C.UTF-8"]
+        run("initdb", *login, *locale, "--encoding=UTF8", "--no-sync")
     port = free_ports(1)
     settings = f"-k {folder} -p {port} -c listen_addresses=127.0.0.1 -c fsync=off -c timezone=UTC -c jit=off"
     run("pg_ctl", "start", "-o", f"{settings} {options}", "-l", folder / "server.txt")

@@ -58,7 +58,12 @@ class Copier {
         link_(assignment.connect(PublisherLink::Kind::kPlain, session.ended())) {
     link_.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     link_.query("SET TRANSACTION SNAPSHOT " + sql::quote_literal(snapshot));
+    link_.query("SAVEPOINT unlocked");
   }
+
+  // A session holds locks there only while it reads. Otherwise a job that waits for one of them could hold up
+  // another copier, for which this one waits where the publisher cannot see it.
+  void release_locks() { link_.query("ROLLBACK TO unlocked"); }
 
   // Leaves its transaction open.
   void copy(const TableToCopy& table, std::size_t part = 0) {
@@ -70,6 +75,7 @@ class Copier {
     // Parts commit together, so two rows with one unique key would wait for each other for ever.
     if (table.pages > 0) session.run("SET LOCAL lock_timeout = '1min'");
     require_same_table(table);
+    if (!link_.is_tideline()) lock_as_in_snapshot(table);
     link_.start_copy(fmt::format("COPY (SELECT {} FROM {}{} WHERE {}) TO STDOUT{}", columns,
                                  table.remote.is_partitioned ? "" : "ONLY ", quoted_name(table.name),
                                  condition(table, part), format));
@@ -78,6 +84,7 @@ class Copier {
                                columns.empty() ? "" : "(" + columns + ")", format),
                    [this, ended = false]() mutable { return next_piece(ended); });
     });
+    release_locks();
   }
 
   [[nodiscard]] PublisherLink& link() { return link_; }
@@ -95,6 +102,25 @@ class Copier {
       return;
     throw SqlError(sql::sqlstate::kSerializationFailure, "table {} was changed before its copy began",
                    quoted_name(table.name));
+  }
+
+  // PostgreSQL reads a table's present files and partitions, even under a snapshot that knows others.
+  void lock_as_in_snapshot(const TableToCopy& table) {
+    link_.query("LOCK TABLE " + quoted_name(table.name) + " IN ACCESS SHARE MODE");
+    const std::string differences = fmt::format(
+        "WITH RECURSIVE past (oid, file) AS ("
+        " SELECT c.oid, relfilenode FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
+        " WHERE nspname = {1} AND relname = {2}"
+        " UNION SELECT c.oid, relfilenode FROM past JOIN pg_inherits ON inhparent = past.oid"
+        " JOIN pg_class c ON c.oid = inhrelid AND relispartition),"
+        " present (oid) AS (SELECT {0}::regclass::oid UNION SELECT relid::oid FROM pg_partition_tree({0}))"
+        " SELECT FROM past FULL JOIN present USING (oid)"
+        " WHERE present.oid IS NULL OR file IS DISTINCT FROM coalesce(pg_relation_filenode(oid), 0)",
+        sql::quote_literal(quoted_name(table.name)), sql::quote_literal(table.name.first),
+        sql::quote_literal(table.name.second));
+    if (link_.query(differences).empty()) return;
+    throw SqlError(sql::sqlstate::kSerializationFailure,
+                   "the publisher rewrote table {} before its copy began", quoted_name(table.name));
   }
 
   static std::string condition(const TableToCopy& table, std::size_t part) {
@@ -148,7 +174,7 @@ std::vector<TableToCopy> tables_to_copy(const sql::Subscription& subscription, L
   return tables;
 }
 
-// Under the snapshot. The locks keep a rewrite from making a table look empty to it.
+// Under the snapshot.
 void describe(PublisherLink& link, const sql::Subscription& subscription, std::vector<TableToCopy>& tables) {
   const RemoteTables published = read_published_tables(link, subscription);
   for (TableToCopy& table : tables) {
@@ -159,16 +185,7 @@ void describe(PublisherLink& link, const sql::Subscription& subscription, std::v
     }
     table.remote = found->second;
     if (link.is_tideline()) continue;
-    link.query("LOCK TABLE " + quoted_name(table.name) + " IN ACCESS SHARE MODE");
     const std::string literal = sql::quote_literal(quoted_name(table.name));
-    if (!link.query(
-                 fmt::format("SELECT FROM pg_class WHERE relfilenode <> pg_relation_filenode(oid) AND oid IN"
-                             " (SELECT {0}::regclass UNION SELECT relid FROM pg_partition_tree({0}))",
-                             literal))
-             .empty()) {
-      throw SqlError(sql::sqlstate::kSerializationFailure, "the publisher rewrote table {} as its copy began",
-                     quoted_name(table.name));
-    }
     // Older releases would read the whole table for each part. Triggers of two parts might wait for each
     // other.
     if (link.major_version() < 14 || table.calls_functions) continue;
@@ -191,15 +208,19 @@ void copy_new_tables(const Assignment& assignment, LocalSession& session, const 
 
   // Only a new slot gives a snapshot with a position. It goes with this connection.
   PublisherLink exporter = assignment.connect(PublisherLink::Kind::kReplication, session.ended());
+  sql::PublisherPosition snapshot = identify_publisher(exporter);
+  if (snapshot.system_id != system_id)
+    throw SqlError(kConnectionFailure, "the publisher's hosts are not one system");
   const std::vector<std::string> slot = exporter.query_row(
       fmt::format("CREATE_REPLICATION_SLOT tideline_copy_{:x} TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT",
                   random_id()),
       3);
-  const sql::PublisherPosition snapshot{system_id, sql::must(Lsn::parse(slot[1]))};
+  snapshot.position = sql::must(Lsn::parse(slot[1]));
   const EitherStop stop(session.ended());
   std::deque<Copier> copiers;
   while (copiers.size() < kCopiers) copiers.emplace_back(assignment, slot[2], stop.token());
   describe(copiers[0].link(), assignment.subscription, tables);
+  copiers[0].release_locks();
 
   const auto finish = [&](Copier& copier, const TableToCopy& table) {
     copier.session.commit(table.entry, snapshot);

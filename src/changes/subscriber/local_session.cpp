@@ -39,7 +39,6 @@ LocalSession::LocalSession(const Assignment& assignment, const std::stop_token& 
   session_ = *std::move(connected);
   connection_ = &dynamic_cast<sql::Connection&>(*session_);
   runtime().settings.act_as_replica();
-  initial_binding_ = runtime().settings.effects().binding;
   killer_.emplace(stop, [this] { connection().kill(); });
 }
 
@@ -59,7 +58,6 @@ Lsn LocalSession::commit(sql::Oid entry, const sql::PublisherPosition& reached) 
   hold_definition();
   sql::write_progress(runtime().transaction, subscription_, entry, reached);
   run("COMMIT");
-  if (runtime().settings.effects().binding != initial_binding_) run("RESET ALL");  // A deferred trigger's.
   return runtime().transaction.dependency();
 }
 

@@ -67,7 +67,6 @@ class LocalSession final : private sql::Client {
   const sql::Subscription& subscription_;
   CopySource source_;
   bool met_row_ = false;
-  std::string initial_binding_;
   std::unique_ptr<sql::Session> session_;
   sql::Connection* connection_ = nullptr;  // The same.
   std::optional<OnStop<std::function<void()>>> killer_;

@@ -1,5 +1,7 @@
 #include "changes/subscriber/publisher_catalog.h"
 
+#include <sstream>
+
 #include "sql/types/text.h"
 
 namespace tideline::changes {
@@ -85,7 +87,21 @@ RemoteTables read_published_tables(PublisherLink& link, const sql::Subscription&
 
 sql::PublisherPosition identify_publisher(PublisherLink& link) {
   const std::vector<std::string> row = link.query_row("IDENTIFY_SYSTEM", 3);
-  return {row[0], sql::must(Lsn::parse(row[2]))};
+  // A standby's timeline may change under its stream. A shard that gives up commits gives up their slots.
+  const bool has_timeline = !link.is_tideline() && !link.is_standby();
+  return {row[0], sql::must(Lsn::parse(row[2])),
+          has_timeline ? static_cast<std::uint32_t>(std::stoul(row[1])) : 0};
+}
+
+Lsn end_of_timeline(PublisherLink& link, std::uint32_t timeline) {
+  const std::vector<std::string> row = link.query_row("IDENTIFY_SYSTEM", 3);
+  if (timeline == 0 || timeline == std::stoul(row[1])) return sql::must(Lsn::parse(row[2]));
+  if (timeline > std::stoul(row[1])) return {};
+  std::istringstream history(link.query_row(fmt::format("TIMELINE_HISTORY {}", std::stoul(row[1])), 2)[1]);
+  for (std::string number, end, reason; history >> number >> end && std::getline(history, reason);) {
+    if (number == std::to_string(timeline)) return sql::must(Lsn::parse(end));
+  }
+  return {};
 }
 
 Lsn confirmed_position_of(PublisherLink& link, const std::string& slot) {

@@ -25,6 +25,8 @@ void require_publications(PublisherLink& link, const sql::Subscription& subscrip
 
 // The end of its log. Needs a link for replication.
 [[nodiscard]] sql::PublisherPosition identify_publisher(PublisherLink& link);
+// How much of that timeline the publisher's log has. Zero stands for its present one.
+[[nodiscard]] Lsn end_of_timeline(PublisherLink& link, std::uint32_t timeline);
 // The slot can no longer send commits before this.
 [[nodiscard]] Lsn confirmed_position_of(PublisherLink& link, const std::string& slot);
 

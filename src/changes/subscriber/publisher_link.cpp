@@ -52,6 +52,12 @@ std::shared_ptr<PGconn> connect(const std::string& conninfo, const std::string& 
   return {PQconnectdbParams(keys.data(), values.data(), 1), PQfinish};
 }
 
+// A publisher only warns of a publication that did not exist when a change was made, and goes on.
+void note_omission(void* omission, const PGresult* notice) {
+  if (one_line(PQresultErrorField(notice, PG_DIAG_SQLSTATE)) == sql::sqlstate::kNotInPrerequisiteState)
+    *static_cast<std::string*>(omission) = one_line(PQresultErrorField(notice, PG_DIAG_MESSAGE_PRIMARY));
+}
+
 }  // namespace
 
 void check_conninfo_syntax(const std::string& conninfo) {
@@ -79,13 +85,13 @@ PublisherLink::PublisherLink(const std::string& conninfo, const std::string& app
     throw SqlError(kConnectionFailure, "could not connect to the publisher: {}",
                    one_line(PQerrorMessage(connection_.get())));
   }
-  PQsetNoticeProcessor(connection_.get(), [](void*, const char*) {}, nullptr);
+  PQsetNoticeReceiver(connection_.get(), note_omission, omission_.get());
   // Values must come exactly and in forms that are read here. Without row_security, a policy that would hide
   // rows is an error.
   query(
       "SET search_path = ''; SET DateStyle = ISO; SET IntervalStyle = postgres; SET extra_float_digits = 3;"
       "SET bytea_output = hex; SET row_security = off; SET statement_timeout = 0; SET lock_timeout = 0;"
-      "SET idle_in_transaction_session_timeout = 0");
+      "SET idle_in_transaction_session_timeout = 0; SET client_min_messages = notice");
   if (major_version() >= 14) query("SET idle_session_timeout = 0");
   if (major_version() >= 17) query("SET transaction_timeout = 0");
 }
@@ -160,6 +166,13 @@ std::optional<ByteView> PublisherLink::receive(Duration patience) {
     size = PQgetCopyData(connection_.get(), &data, 1);
   }
   message_.reset(data);
+  if (!omission_->empty()) {
+    throw SqlError(sql::sqlstate::kNotInPrerequisiteState, "changes would be missed: the publisher says: {}",
+                   *omission_)
+        .with_hint(
+            "If a publication is new, follow the earlier ones until the subscription has caught up. "
+            "Otherwise drop the subscription, empty its tables, and create it again.");
+  }
   if (size >= 0) return ByteView(data, size);
   if (size != -1) throw broken();
   while (next_answer()) {  // Only these say whether the end is a failure.

@@ -32,6 +32,7 @@ class PublisherLink {
 
   [[nodiscard]] int major_version() const;
   [[nodiscard]] std::string_view parameter(const char* name) const;
+  [[nodiscard]] bool is_standby() const { return parameter("in_hot_standby") == "on"; }
   [[nodiscard]] bool is_tideline() const { return parameter("server_version").contains("Tideline"); }
 
   // Gives the rows of the last statement, which must have at least so many columns.
@@ -52,6 +53,8 @@ class PublisherLink {
   [[nodiscard]] Answer next_answer();  // Null after the last.
 
   std::stop_token stop_;
+  // What the publisher has said of changes that it leaves out. libpq keeps its address.
+  std::unique_ptr<std::string> omission_ = std::make_unique<std::string>();
   std::shared_ptr<pg_conn> connection_;
   std::unique_ptr<char, void (*)(void*)> message_;
 };

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/logging.h"
 #include "changes/subscriber/publisher_catalog.h"
 #include "sql/catalog/publications.h"
 #include "sql/types/text.h"
@@ -60,7 +59,7 @@ sql::Representation representation_of(const sql::Table& table, const std::string
 
 bool has_one_spelling(sql::Representation kind) {
   using enum sql::Representation;
-  return kind == kInteger || kind == kBytes || kind == kPaddedBytes || kind == kUuid;
+  return kind == kInteger || kind == kBytes || kind == kUuid;
 }
 
 }  // namespace
@@ -111,11 +110,19 @@ void RowApplier::resolve(Target& target) {
   }
   const auto copied = copied_at_.find(target.table->oid);
   target.wanted_from = copied != copied_at_.end() ? copied->second : Lsn::max();
-  if (copied == copied_at_.end() && reported_strangers_.insert(target.table->oid).second) {
-    report_warning("subscription.new_table",
-                   "subscription {} leaves table {} out until REFRESH PUBLICATION copies it", subscription_,
-                   name_of(target.remote));
-  }
+  if (copied == copied_at_.end()) require_unpublished(target.remote);
+}
+
+// The stream may still have changes of a table that has left the publications, and so the subscription.
+void RowApplier::require_unpublished(const incoming::Relation& relation) {
+  PublisherLink link = assignment_.connect(PublisherLink::Kind::kPlain, session_.ended());
+  if (!read_published_tables(link, assignment_.subscription).contains({relation.schema, relation.name}))
+    return;
+  throw SqlError(sql::sqlstate::kNotInPrerequisiteState,
+                 "table {} is published, but is new to the subscription", name_of(relation))
+      .with_hint(
+          "Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION. If the table has all earlier rows, add WITH "
+          "(copy_data = false).");
 }
 
 void RowApplier::lay_out(const Target& target, const RowChange& change, Match match) {
@@ -154,7 +161,7 @@ std::string RowApplier::condition_for(const Target& target, const RowChange& cha
     }
     tests.push_back(fmt::format("{} = ${}", column, ++parameters_before));
     if (match == Match::kIdentical && target.spelled.contains(at))
-      tests.back() += fmt::format(" AND {}::text = ${}::text", column, parameters_before);
+      tests.back() += fmt::format(" AND concat({}) = concat(${})", column, parameters_before);
   }
   if (tests.empty() || tests.size() < target.key.size()) {
     throw SqlError(sql::sqlstate::kNotInPrerequisiteState,

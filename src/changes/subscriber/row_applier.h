@@ -11,8 +11,8 @@ namespace tideline::changes {
 class RowApplier {
  public:
   // `copied_at` has each subscribed table, with the position before which it needs no commit.
-  RowApplier(LocalSession& session, std::string subscription, std::map<sql::Oid, Lsn> copied_at)
-      : session_(session), subscription_(std::move(subscription)), copied_at_(std::move(copied_at)) {}
+  RowApplier(LocalSession& session, const Assignment& assignment, std::map<sql::Oid, Lsn> copied_at)
+      : session_(session), assignment_(assignment), copied_at_(std::move(copied_at)) {}
 
   void learn(const incoming::Relation& relation);
   // A hint that apply() will follow. See Session::anticipate().
@@ -37,6 +37,7 @@ class RowApplier {
 
   Target& target_of(std::uint32_t relation);
   void resolve(Target& target);
+  void require_unpublished(const incoming::Relation& relation);
   void forget_statements(Target& target);
   // Sets `form_` and `parameters_`.
   void lay_out(const Target& target, const incoming::RowChange& change, Match match);
@@ -51,10 +52,9 @@ class RowApplier {
   [[nodiscard]] static sql::SqlError missing_row(const Target& target, const incoming::RowChange& change);
 
   LocalSession& session_;
-  std::string subscription_;
+  const Assignment& assignment_;
   std::map<sql::Oid, Lsn> copied_at_;
   std::unordered_map<std::uint32_t, Target> targets_;
-  std::set<sql::Oid> reported_strangers_;
   std::uint64_t statements_made_ = 0;
   std::string form_;  // All that the text of a change's statement depends on.
   std::vector<sql::BoundParameter> parameters_;

@@ -27,7 +27,7 @@ class StreamReceiver {
       : assignment_(assignment),
         session_(session),
         link_(link),
-        rows_(session, assignment.subscription.name, positions_of_copies(progress)),
+        rows_(session, assignment, positions_of_copies(progress)),
         stored_(progress.at(sql::kStreamEntry)),
         passed_(stored_.position),
         stored_by_(session.runtime().transaction.dependency()) {}
@@ -52,6 +52,11 @@ class StreamReceiver {
   } catch (SqlError& error) {
     if (open_commit_)
       error.message += fmt::format(", in the publisher's transaction that commits at {}", *open_commit_);
+    if (error.state != kConnectionFailure && error.state != sql::sqlstate::kAdminShutdown) {
+      assignment_.show([&](sql::SubscriptionActivity& shown) {
+        shown.failed_before = open_commit_ ? *open_commit_ + 1 : Lsn::max();
+      });
+    }
     throw;
   }
 
@@ -161,7 +166,7 @@ class StreamReceiver {
     const bool has_applied = last_commit_time_ > 0;
     shown.lag =
         is_idle || !has_applied ? Duration() : 1us * std::max<std::int64_t>(0, time - last_commit_time_);
-    if (has_applied || is_idle) shown.error.reset();
+    if ((has_applied || is_idle) && stored_.position >= shown.failed_before) shown.error.reset();
   }
 
   const Assignment& assignment_;
@@ -193,8 +198,11 @@ class StreamReceiver {
 
 }  // namespace
 
-void receive_stream(const Assignment& assignment, LocalSession& session, PublisherLink& link) {
-  StreamReceiver(assignment, session, link, session.progress()).run();
+void receive_stream(const Assignment& assignment, LocalSession& session, PublisherLink& link,
+                    std::uint32_t timeline) {
+  std::map<sql::Oid, sql::PublisherPosition> progress = session.progress();
+  progress.at(sql::kStreamEntry).timeline = timeline;
+  StreamReceiver(assignment, session, link, progress).run();
 }
 
 }  // namespace tideline::changes

@@ -55,6 +55,16 @@ sql::PublisherPosition SubscriptionService::create_slot(sql::Runtime& session,
   return start;
 }
 
+sql::PublisherPosition SubscriptionService::locate_slot(sql::Runtime& session,
+                                                        const sql::Subscription& subscription) {
+  sql::PublisherPosition start;
+  visit_publisher(session, subscription, [&](PublisherLink& link) {
+    start = identify_publisher(link);
+    start.position = confirmed_position_of(link, subscription.slot);
+  });
+  return start;
+}
+
 void SubscriptionService::drop_slot(sql::Runtime& session, const sql::Subscription& subscription) try {
   visit_publisher(session, subscription, [&](PublisherLink& link) {
     link.query(fmt::format("DROP_REPLICATION_SLOT \"{}\" WAIT", subscription.slot));

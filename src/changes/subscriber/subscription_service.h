@@ -17,6 +17,7 @@ class SubscriptionService final : public sql::Subscriber {
   std::vector<TableName> published_tables(sql::Runtime& session,
                                           const sql::Subscription& subscription) override;
   sql::PublisherPosition create_slot(sql::Runtime& session, const sql::Subscription& subscription) override;
+  sql::PublisherPosition locate_slot(sql::Runtime& session, const sql::Subscription& subscription) override;
   void drop_slot(sql::Runtime& session, const sql::Subscription& subscription) override;
   void expect_subscriptions() override { expected_.request_stop(); }
   std::shared_ptr<void> hold_back(std::uint32_t subscription) override;

@@ -34,10 +34,11 @@ void require_same_history(PublisherLink& link, const sql::PublisherPosition& sto
                    "the publisher is system {}, but the subscription has followed {}", present.system_id,
                    stored.system_id);
   }
-  if (present.position >= stored.position) return;
-  throw SqlError(link.parameter("in_hot_standby") == "on" ? kConnectionFailure : kPublisherWentBack,
-                 "the publisher's log ends at {}, but this shard has its commits up to {}", present.position,
-                 stored.position);
+  const Lsn end = end_of_timeline(link, stored.timeline);
+  if (end >= stored.position) return;
+  throw SqlError(link.is_standby() ? kConnectionFailure : kPublisherWentBack,
+                 "the publisher's log ends at {}{}, but this shard has its commits up to {}", end,
+                 end < present.position ? " on the timeline that was followed" : "", stored.position);
 }
 
 // A publisher would begin at the slot's position without a word.
@@ -75,22 +76,25 @@ std::string start_command(const sql::Subscription& subscription, Lsn from, int m
 
   PublisherLink link = assignment.connect(PublisherLink::Kind::kReplication, session.ended());
   const sql::PublisherPosition present = identify_publisher(link);
-  sql::PublisherPosition stored = session.progress()[sql::kStreamEntry];
+  std::map<sql::Oid, sql::PublisherPosition> progress = session.progress();
+  sql::PublisherPosition& stored = progress[sql::kStreamEntry];
   if (stored.system_id.empty()) {  // The user has made the slot.
     stored = {present.system_id, confirmed_position_of(link, subscription.slot)};
     session.begin();
     session.commit(sql::kStreamEntry, stored);
-  } else {
-    require_same_history(link, stored, present);
+  }
+  for (const auto& [entry, reached] : progress) {
+    if (reached.position >= stored.position) require_same_history(link, reached, present);
   }
   require_no_gap(assignment, session.ended(), stored.position);
-  assignment.show([](sql::SubscriptionActivity& shown) {
+  assignment.show([&](sql::SubscriptionActivity& shown) {
+    shown.failed_before = std::min(shown.failed_before, present.position);
     if (shown.error && shown.error->sqlstate == kConnectionFailure) shown.error.reset();
   });
   copy_new_tables(assignment, session, stored.system_id);
   link.start_copy(start_command(subscription, stored.position, link.major_version()));
   require_no_gap(assignment, session.ended(), stored.position);  // Only now can nobody else move the slot.
-  receive_stream(assignment, session, link);
+  receive_stream(assignment, session, link, present.timeline);
 }
 
 sql::Diagnostic failure_of(const std::function<void()>& work) try {

@@ -36,11 +36,12 @@ struct Publication : Object {
   Actions actions = action::kAll;
   bool via_partition_root = false;
   std::map<Oid, Oid> schemas;  // Each with the oid of that membership. Some may have been dropped since.
+  std::uint64_t named_at = 0;  // Its name has meant a publication from this position on. Zero before 0.6.0.
 };
 
 void fields(auto& io, Is<Publication> auto& x) {
   io(x.oid, x.name, x.owner, x.comment, x.all_tables, x.actions, x.via_partition_root, x.schemas);
-  io.optional();
+  io.optional(x.named_at);
 }
 
 // What its writers need to know.

@@ -14,13 +14,14 @@ std::optional<PublisherPosition> read_progress(txn::Transaction& transaction, co
   txn::Row row;
   if (!must(transaction.get(snapshot, subscription.tree, bytes_of(entry), row))) return std::nullopt;
   Decoder in(must(kProgressFormat.open(row.value)));
-  return PublisherPosition{std::string(in.get_sized()), in.get<Lsn>()};
+  return PublisherPosition{std::string(in.get_sized()), in.get<Lsn>(),
+                           in.finished() ? 0 : in.get<std::uint32_t>()};
 }
 
 void write_progress(txn::Transaction& transaction, const Subscription& subscription, Oid entry,
                     const PublisherPosition& reached) {
   Bytes plain;
-  Encoder(plain).put_sized(reached.system_id).put(reached.position);
+  Encoder(plain).put_sized(reached.system_id).put(reached.position).put(reached.timeline);
   const Bytes value = kProgressFormat.seal(plain);
   transaction.leave_out_of_summaries(subscription.tree);
   transaction.mark_as_unlisted();

@@ -46,6 +46,7 @@ void fields(auto& io, Is<Subscription> auto& x) {
 struct PublisherPosition {
   std::string system_id;
   Lsn position;
+  std::uint32_t timeline = 0;  // PostgreSQL's, or zero if it is not known.
 };
 
 // The stream's entry. A table's says as of when it was copied, or has no position if only a part was.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "pages/pages.h"
 #include "sql/catalog/lock_numbers.h"
 #include "sql/catalog/publications.h"
 #include "sql/ddl/release_gate.h"
@@ -255,6 +256,17 @@ void drop_all_objects(SchemaChange& change, Publication& publication) {
   }
 }
 
+// One that takes another's place within a transaction leaves its consumers no gap.
+void date_name(SchemaChange& change, Publication& publication) {
+  Services& services = change.runtime.services;
+  txn::Transaction outside(services.database);
+  outside.begin();
+  const CatalogPtr committed = services.catalogs.get(outside, must(outside.latest_snapshot()));
+  const Publication* former = find_publication(*committed, publication.name);
+  publication.named_at =
+      former != nullptr ? former->named_at : services.database.cache().log().end().offset();
+}
+
 void create(SchemaChange& change, const Node& node) {
   const PgQuery__CreatePublicationStmt& statement = *node.create_publication_stmt;
   require_upgraded_shard(change.runtime, "CREATE PUBLICATION");
@@ -269,6 +281,7 @@ void create(SchemaChange& change, const Node& node) {
   if (publication.all_tables) await_writers(change, publication);
   add_objects(change, publication, Objects(change, NODES(statement, pubobjects)));
   require_whole_partitioned_tables(change.catalog(), publication);
+  date_name(change, publication);
   change.save(publication);
 }
 
@@ -318,6 +331,7 @@ void rename(SchemaChange& change, const Node& node) {
   claim_name(change, node.rename_stmt->newname);
   change.release(kPublicationNames, std::exchange(publication.name, node.rename_stmt->newname));
   await_writers(change, publication);
+  date_name(change, publication);
   change.save(publication);
 }
 

@@ -10,6 +10,7 @@
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/view.h"
 #include "sql/ddl/release_gate.h"
+#include "sql/exec/shared_session.h"
 #include "sql/plan/planner.h"
 #include "sql/system/objects.h"
 #include "sql/types/text.h"
@@ -190,6 +191,7 @@ Oid SchemaChange::require_schema(std::string_view name) {
 }
 
 Oid SchemaChange::make_temporary_schema() {
+  require_own_session(runtime, "create temporary objects");
   if (runtime.temporary_schema == 0) runtime.settings.bind_privately(runtime.temporary_schema = new_oid());
   if (catalog().schemas.contains(runtime.temporary_schema)) return runtime.temporary_schema;
   require_upgraded_shard(runtime, "a temporary object");
@@ -229,6 +231,7 @@ Oid SchemaChange::schema_to_create_in(std::string_view name) {
   const std::vector<Oid> path =
       name.empty() ? runtime.search_path(catalog(), false) : std::vector{require_schema(name)};
   if (path.empty()) throw SqlError(sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
+  if (path[0] == runtime.temporary_schema) return make_temporary_schema();
   (void)may_create_in(path[0], {}, false);
   return path[0];
 }

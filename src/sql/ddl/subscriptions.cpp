@@ -137,7 +137,7 @@ class SubscriptionStatement {
       creates_slot = define(change, statement, subscription);
     });
     subscriber_.expect_subscriptions();
-    if (!creates_slot) return;
+    if (!creates_slot) return fix_start(subscription);
     write_progress(runtime_.transaction, subscription, kStreamEntry,
                    subscriber_.create_slot(runtime_, subscription));
     runtime_.notice(kSuccess, fmt::format("created replication slot \"{}\" on publisher", subscription.slot));
@@ -145,6 +145,7 @@ class SubscriptionStatement {
   }
 
   void alter(const PgQuery__AlterSubscriptionStmt& statement) {
+    Subscription altered;
     edit(statement.subname, [&](SchemaChange& change, Subscription& subscription) {
       SubscriptionOptions options(NODES(statement, options));
       alter(change, statement, options, subscription);
@@ -152,7 +153,9 @@ class SubscriptionStatement {
       if (subscription.enabled && subscription.slot.empty())
         throw SqlError(sqlstate::kNotInPrerequisiteState, "a subscription without a slot cannot be enabled");
       ++subscription.revision;
+      altered = subscription;
     });
+    fix_start(altered);
   }
 
   void drop(const PgQuery__DropSubscriptionStmt& statement) {
@@ -205,6 +208,16 @@ class SubscriptionStatement {
   void require_no_block(std::string_view what) const {
     if (in_block_)
       throw SqlError(sqlstate::kActiveTransaction, "{} cannot run inside a transaction block", what);
+  }
+
+  // A table that joins without a copy is taken to be as of the slot's position. If that were read only at the
+  // first start, a rollback to before then would hide a gap.
+  void fix_start(const Subscription& subscription) {
+    txn::Transaction& transaction = runtime_.transaction;
+    if (!adds_uncopied_table_ ||
+        read_progress(transaction, must(transaction.latest_snapshot()), subscription, kStreamEntry))
+      return;
+    write_progress(transaction, subscription, kStreamEntry, subscriber_.locate_slot(runtime_, subscription));
   }
 
   void edit(std::string_view name, const std::function<void(SchemaChange&, Subscription&)>& action) {
@@ -299,6 +312,7 @@ class SubscriptionStatement {
       if (found->kind != RelationKind::kTable || change.catalog().views.contains(found->oid))
         throw wrong_kind(name, "table");
       const auto known = before.find(found->oid);
+      if (known == before.end() && !copies) adds_uncopied_table_ = true;
       subscription.tables[found->oid] =
           known != before.end() ? known->second : SubscribedTable{change.new_oid(), copies};
     }
@@ -307,6 +321,7 @@ class SubscriptionStatement {
   Runtime& runtime_;
   Subscriber& subscriber_;
   bool in_block_;
+  bool adds_uncopied_table_ = false;
   const std::function<void()>& commit_;
 };
 

@@ -180,7 +180,9 @@ void fire_queued_trigger(Runtime& runtime, const QueuedEvent& event) {
   Decoder in(event.values);
   for (Value& value : values) value = unpack_value(in);
   const auto [before, after] = rows_of(operation, values.data(), std::span(values).last(width).data());
+  const std::size_t settings = runtime.settings.mark();
   call(runtime, table, *trigger, operation, arena, before, after);
+  if (runtime.is_replica()) runtime.settings.roll_back_to(settings);  // See shared_session.h.
 }
 
 void fire_truncate_triggers(Runtime& runtime, std::span<const Oid> tables, Trigger::Flags timing) {

@@ -7,6 +7,7 @@
 #include "sql/ddl/temporary.h"
 #include "sql/exec/notifications.h"
 #include "sql/exec/operators.h"
+#include "sql/exec/shared_session.h"
 #include "sql/replication_slots.h"
 #include "sql/routine/calls.h"
 #include "sql/session/materialized_views.h"
@@ -372,6 +373,7 @@ std::string Commands::run(Portal& portal, bool among_others) {
       if (!in_block)
         runtime_.warn(sqlstate::kNoActiveTransaction,
                       "SET CONSTRAINTS can only be used in transaction blocks");
+      require_own_session(runtime_, "set constraints");
       set_constraints(runtime_, *node.constraints_set_stmt);
       return "SET CONSTRAINTS";
     case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
