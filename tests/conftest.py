@@ -49,6 +49,16 @@ def pytest_collection_modifyitems(items):
     items.sort(key=rank)
 
 
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(call):
+    """Begins each failure with its cause, since only the start of a long report may be kept."""
+    report = (yield).get_result()
+    if report.failed and call.excinfo:
+        first, *rest = call.excinfo.exconly().splitlines()
+        cause = [first, *getattr(call.excinfo.value, "__notes__", []), *rest][:3]
+        report.longrepr = "\n".join([*(line[:400] for line in cause), "", report.longreprtext])
+
+
 def pytest_terminal_summary(terminalreporter):
     """Repeats each failure's own last lines, which the nodes' logs have pushed far from the end."""
     for report in [*terminalreporter.getreports("failed"), *terminalreporter.getreports("error")]:

@@ -1,8 +1,14 @@
 """Short forms of the torture run and of the three failures at scale."""
 
-import pytest
+import contextlib
+import signal
+from concurrent.futures import ThreadPoolExecutor
 
-from . import episodes, predicaments, scale
+import psycopg
+import pytest
+from harness import eventually
+
+from . import episodes, ledger, predicaments, scale
 from .trial import Plan, conclude, local_trial, torture
 
 STORIES = {
@@ -53,6 +59,31 @@ def test_a_query_that_never_returns_is_reported_as_stuck_with_evidence(plan):
         connection.execute("SELECT 1")
     assert any(rule == "stuck" and "a query has" in why for rule, why in conclude(plan.folder).violations)
     assert 'connection.execute("SELECT 1")' in (plan.folder / "stall.txt").read_text()
+
+
+def test_the_ledger_is_made_though_a_stall_replaces_the_primary(plan, monkeypatch):
+    with local_trial(plan) as (trial, driver), ThreadPoolExecutor() as pool:
+        monkeypatch.setattr(ledger, "SETUP", [ledger.REMOVAL, *ledger.SETUP, "SELECT pg_advisory_lock(1)"])
+        old = trial.await_whole()["primary"]
+        with trial.on_primary() as obstacle:
+            obstacle.execute("SELECT pg_advisory_lock(1)")
+            making = pool.submit(trial.create_ledger)
+            waiting = "SELECT 1 FROM pg_locks WHERE NOT granted"
+            with contextlib.suppress(psycopg.OperationalError):  # The machine has stalled by itself.
+                eventually("the tables are made", lambda: obstacle.execute(waiting).fetchall())
+                driver.pause(old)
+                trial.observer.until(lambda sample: sample["primary"] not in (None, old), plan.patience)
+        driver.machines.heal(deliver_late=True)
+        making.result()
+    verdict = conclude(plan.folder)
+    assert not verdict.violations and verdict.counts["ledgers begun again"], str(verdict)
+
+
+def test_an_exception_names_the_crash_behind_it(plan):
+    with pytest.raises(RuntimeError) as caught, local_trial(plan) as (_, driver):
+        driver.machines.kill("n2", number=signal.SIGSEGV)
+        raise RuntimeError
+    assert caught.value.__notes__[0].startswith("n2: level=error event=crash")
 
 
 def test_backup_beside_a_slow_checkpoint(plan):

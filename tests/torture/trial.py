@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import shutil
 import time
 from collections.abc import Iterator, Sequence
@@ -25,6 +26,7 @@ from .shard import Observer, Shard, Stuck, is_whole, known_settings
 from .verdict import Verdict, judge
 
 WEIGHTS = disasters.WEIGHTS | episodes.WEIGHTS | mounts.WEIGHTS | predicaments.WEIGHTS
+TRIES_TO_CREATE = 3
 WAITS_IN_A_STEP = 15  # More than any step has, so that a wait's own limit comes first, and says more.
 
 
@@ -97,9 +99,22 @@ class Trial:
         return contextlib.closing(connect(self.nodes[self.await_whole()["primary"]]))
 
     def create_ledger(self) -> None:
-        with self.on_primary() as connection:
-            for statement in ledger.SETUP + ledger.FOREIGN_KEYS:
-                connection.execute(statement)
+        """A stall of the machine may replace the primary here too. Nothing else excuses a lost session."""
+        for tries_left in reversed(range(TRIES_TO_CREATE)):
+            timeline = self.await_whole()["timeline"]
+            try:
+                with self.on_primary() as connection:
+                    undoing = [] if tries_left == TRIES_TO_CREATE - 1 else [ledger.REMOVAL]
+                    for statement in undoing + ledger.SETUP + ledger.FOREIGN_KEYS:
+                        connection.execute(statement)
+                break
+            except psycopg.OperationalError:
+                replaced = self.observer.until(
+                    lambda now, old=timeline: now["timeline"] > old, self.plan.patience
+                )
+                if not (replaced and tries_left):
+                    raise
+                self.shard.recorder.add("figures", **{"ledgers begun again": 1})
         self.await_replay()
 
     @contextlib.contextmanager
@@ -153,6 +168,20 @@ class Trial:
 
 
 @contextlib.contextmanager
+def noting_last_troubles(folder: Path) -> Iterator[None]:
+    """Adds to an exception what the nodes' logs say of its likely cause."""
+    try:
+        yield
+    except Exception as error:
+        logs = {log.stem: log.read_text(errors="replace") for log in folder.glob("n*.log")}
+        lines = sorted((line, node) for node, text in logs.items() for line in text.splitlines())
+        for kind in ("event=(panic|crash)", "primary ->", "level=(warning|error)"):
+            for line, node in [each for each in lines if re.search(kind, each[0])][-1:]:
+                error.add_note(f"{node}: {line}")
+        raise
+
+
+@contextlib.contextmanager
 def local_trial(plan: Plan) -> Iterator[tuple[Trial, Driver]]:
     """A new shard on this machine. If it gets stuck, that is recorded and the block ends."""
     plan.port = plan.port or free_ports(200)
@@ -169,6 +198,7 @@ def local_trial(plan: Plan) -> Iterator[tuple[Trial, Driver]]:
     recorder.add("plan", settings=settings, unshimmed=list(machines.unshimmed), wall_clock=time.time())
     with contextlib.ExitStack() as cleanups:
         cleanups.callback(machines.tear_down)
+        cleanups.enter_context(noting_last_troubles(machines.folder))
         machines.set_up(plan.port, plan.standbys, dict(each.split("=") for each in settings))
         trial = Trial(shard, plan)
         cleanups.enter_context(trial.steps)

@@ -23,12 +23,13 @@ class Verdict:
         return self
 
     def __str__(self) -> str:
-        lines = [f"{count:>12,}  {what}" for what, count in sorted(self.counts.items())]
+        lines: list[str] = []
+        counted = [f"{count:>12,}  {what}" for what, count in sorted(self.counts.items())]
         for rule, count in Counter(rule for rule, _ in self.violations).items():
             lines.append(f"VIOLATION: {rule} ({count})")
             examples = [evidence for each, evidence in self.violations if each == rule]
             lines += [f"    {evidence[:2500]}" for evidence in examples[:SHOWN_OF_EACH_RULE]]
-        return "\n".join(lines if self.violations else [*lines, "No violation."])
+        return "\n".join([*lines, *counted] if self.violations else [*counted, "No violation."])
 
 
 def judge(events: Events) -> Verdict:
