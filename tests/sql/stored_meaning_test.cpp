@@ -24,6 +24,43 @@ TEST_F(StoredMeaningTest, ATestOfACompositeForNullDoesNotBecomeOneOfItsFields) {
           {"INSERT INTO t VALUES (NULL)", "23514"}});
 }
 
+std::string with_limit(int most) {
+  return fmt::format(
+      "CREATE OR REPLACE FUNCTION fits(x int, most int = {}) RETURNS bool LANGUAGE sql AS 'SELECT x <= most'",
+      most);
+}
+
+TEST_F(StoredMeaningTest, ADefaultArgumentStaysWhileAStoredExpressionHasIt) {
+  for (const auto& [create, drop] :
+       {std::pair("CREATE TABLE t (n int CHECK (fits(n)))", "DROP TABLE t"),
+        {"CREATE TABLE t (ok bool DEFAULT fits(600))", "DROP TABLE t"},
+        {"CREATE FUNCTION f(ok bool = fits(600)) RETURNS bool LANGUAGE sql AS 'SELECT ok'",
+         "DROP FUNCTION f"}}) {
+    given(with_limit(1000));
+    given(create);
+    expect({{with_limit(1000), "CREATE FUNCTION"}, {with_limit(100), "0A000"}});
+    given(drop);
+  }
+  given("CREATE TABLE t (n int CHECK (fits(n, 7))); CREATE VIEW v AS SELECT fits(600)");
+  expect({{with_limit(100), "CREATE FUNCTION"}, {"SELECT * FROM v", "f"}});
+}
+
+TEST_F(StoredMeaningTest, ADefaultArgumentThatHasJustChangedIsNotStored) {
+  given(with_limit(1000));
+  TestSession other(node);
+  ASSERT_EQ(other("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"), "1");
+  given(with_limit(900));
+  EXPECT_EQ(other("CREATE TABLE t (n int CHECK (fits(n)))"), "40001");
+  ASSERT_EQ(other("ROLLBACK"), "ROLLBACK");
+
+  given("BEGIN; " + with_limit(100));
+  ASSERT_EQ(other("SET lock_timeout = 1; CREATE TABLE t (n int CHECK (fits(n)))"), "55P03");
+  auto made = blocked(other, "CREATE TABLE t (n int CHECK (fits(n)))");
+  given("COMMIT");
+  EXPECT_EQ(made.get(), "CREATE TABLE");
+  EXPECT_EQ(sql("INSERT INTO t VALUES (600)"), "23514");
+}
+
 class LaterOverloadTest : public EngineTest {
  protected:
   void given_function(std::string_view head, std::string_view result) {

@@ -12,5 +12,7 @@ inline constexpr std::uint64_t kRolesLock = std::uint64_t{2} << 32;
 inline constexpr std::uint64_t kLongWorkLock = std::uint64_t{3} << 32;
 // Alone. Held weakly to change rows or to put a table in a schema, and strongly to publish many tables.
 inline constexpr std::uint64_t kAllWritersLock = std::uint64_t{6} << 32;
+// With the hash of a function's name: see ddl/index_needs.h.
+inline constexpr std::uint64_t kFunctionNameLock = std::uint64_t{7} << 32;
 
 }  // namespace tideline::sql

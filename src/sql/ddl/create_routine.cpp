@@ -176,6 +176,45 @@ void require_may_replace(const Routine& old, const Routine& next) {
   }
 }
 
+// The name of a table or a routine that has a stored expression with such a node.
+std::optional<std::string> find_stored(const Catalog& catalog, Oid called,
+                                       const std::function<bool(const Expr&)>& test) {
+  for (const auto& [oid, table] : catalog.tables) {
+    const auto has_it = [&](const StoredExpr* expr) { return any_node(*expr->bound, test); };
+    if (table->calls_routines && std::ranges::any_of(expressions_of(*table), has_it)) return table->name;
+  }
+  for (const auto& [oid, routine] : catalog.routines) {
+    const auto has_it = [&](const RoutineParameter& each) {
+      return !each.default_text.empty() && each.default_text != "NULL" &&
+             any_node(*bind_stored(each.default_text, each.type.type, catalog), test);
+    };
+    if (oid != called && std::ranges::count(routine->needs, called) > 0 &&
+        std::ranges::any_of(routine->parameters, has_it))
+      return routine->name;
+  }
+  return std::nullopt;
+}
+
+// A stored call has copies of the defaults that it left out.
+void require_defaults_not_stored(SchemaChange& change, const Routine& old, const Routine& next) {
+  const std::vector<const RoutineParameter*> before = old.arguments();
+  const std::vector<const RoutineParameter*> after = next.arguments();
+  for (std::size_t i = 0; i < before.size(); ++i) {
+    const RoutineParameter& parameter = *before[i];
+    if (parameter.default_text.empty() || parameter.default_text == after.at(i)->default_text) continue;
+    change.lock(old.oid, txn::LockMode::kExclusive);
+    const Catalog& catalog = change.catalog();
+    const std::string copy = deparse(*bind_stored(parameter.default_text, parameter.type.type, catalog), {});
+    const std::optional<std::string> user = find_stored(catalog, old.oid, [&](const Expr& node) {
+      return calls_routine(node) && node.index == old.oid && !contains(*node.args[i], ExprKind::kColumn) &&
+             deparse(*node.args[i], {}) == copy;
+    });
+    if (!user) continue;
+    throw unsupported(fmt::format("changing a default argument that an expression of {} has stored", *user))
+        .with_hint("Drop that check, default, index or trigger first, and make it again afterwards.");
+  }
+}
+
 const Routine* find_twin(const Catalog& catalog, const Routine& routine) {
   for (auto [at, end] = catalog.routine_names.equal_range({routine.schema, routine.name}); at != end; ++at) {
     if (at->second->signature() == routine.signature()) return at->second;
@@ -192,6 +231,7 @@ bool take_place_of_twin(SchemaChange& change, Routine& routine) {
     if (std::exchange(locked, old->oid) != old->oid) continue;
     require_may_replace(*old, routine);
     require_same_entries(change, *old, routine);
+    require_defaults_not_stored(change, *old, routine);
     static_cast<Object&>(routine) = *old;
     return true;
   }

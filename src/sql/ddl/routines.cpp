@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include "sql/ddl/index_needs.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/views.h"
 #include "sql/parser/tokens.h"
@@ -98,14 +99,9 @@ std::set<Oid> callers_of(Runtime& runtime, const Catalog& catalog, const Routine
   return all;
 }
 
+// The caller holds a lock that hold_needs_of() takes too, so no index is on its way.
 void require_no_index_on(SchemaChange& change, const std::set<Oid>& callers,
                          std::string_view doing = "changing") {
-  for (const Oid oid : callers) {
-    // Waits for a transaction that is making an index on it.
-    const Routine* caller = find_routine(change.catalog(), oid);
-    if (caller != nullptr && caller->volatility == Volatility::kImmutable)
-      change.lock(oid, txn::LockMode::kExclusive);
-  }
   const auto calls_one = [&](const Expr& root) {
     return any_node(root,
                     [&](const Expr& node) { return calls_routine(node) && callers.contains(node.index); });
@@ -129,6 +125,7 @@ void require_not_named_for_index(SchemaChange& change, const Routine& routine) {
 
 // Likewise if it comes to fit a call better, or to stand earlier in a path.
 void require_takes_no_call_of_index(SchemaChange& change, const Routine& routine) {
+  await_indexes_calling(change, routine.name);
   const Catalog& catalog = change.catalog();
   const std::string schema(schema_name(catalog, routine.schema));
   std::set<Oid> callers;
@@ -281,12 +278,12 @@ void claim_signature(SchemaChange& change, const Routine& routine) try {
 
 void require_same_entries(SchemaChange& change, const Routine& before, const Routine& after) {
   const auto meaning = [](const Routine& of) {
-    return std::tie(of.language, of.body, of.strict, of.settings, of.volatility);
+    return std::tuple(of.language, of.body, of.strict, of.settings, of.volatility,
+                      encode_fields(of.parameters, RecordVersion::kExtended));
   };
   if (before.volatility != Volatility::kImmutable ||
       (meaning(before) == meaning(after) && !before.is_aggregate()))
     return;
-  change.lock(before.oid, txn::LockMode::kExclusive);
   require_no_index_on(change, callers_of(change.runtime, change.catalog(), before));
 }
 

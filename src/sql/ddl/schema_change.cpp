@@ -8,7 +8,9 @@
 #include "sql/catalog/given_numbers.h"
 #include "sql/catalog/lock_numbers.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/routine.h"
 #include "sql/catalog/view.h"
+#include "sql/ddl/index_needs.h"
 #include "sql/ddl/release_gate.h"
 #include "sql/exec/shared_session.h"
 #include "sql/plan/planner.h"
@@ -31,11 +33,6 @@ Duration next_patience(Duration patience, int failures) {
   constexpr int kUsualTries = 3;
   if (patience != Duration()) return std::min(2 * patience, txn::kMostPatience);
   return failures < kUsualTries ? Duration() : txn::kMostPatience;
-}
-
-SqlError definition_conflict() {
-  return {sqlstate::kSerializationFailure,
-          "could not serialize access due to a concurrent change of a definition"};
 }
 
 void undo_since(const txn::Savepoint& start, Runtime& runtime) {
@@ -78,9 +75,10 @@ void SchemaChange::run_giving_way(Runtime& runtime, const std::function<void(Sch
 
 void SchemaChange::run(Runtime& runtime, const std::function<void(SchemaChange&)>& action) {
   const txn::Savepoint start = runtime.transaction.savepoint();
-  for (bool kept_rights = false;; undo_since(start, runtime)) {
+  for (bool stands = false;; undo_since(start, runtime)) {
     run_giving_way(runtime, [&](SchemaChange& change) {
       const std::uint64_t seen_version = runtime.take_snapshot().catalog_version();
+      const CatalogPtr seen = runtime.shared_catalog();
       const std::uint64_t first_version = change.catalog().version;
       const StoredRole first_user = change.user();
       const CatalogPtr before = runtime.latest_catalog();
@@ -88,11 +86,14 @@ void SchemaChange::run(Runtime& runtime, const std::function<void(SchemaChange&)
       // A definition that cannot be loaded must fail now, and not for every later session.
       const std::uint64_t last_version = change.catalog().version;
       if (runtime.mode.repeatable() && last_version != seen_version) change.require_whole_snapshot();
-      kept_rights = last_version == first_version || change.keeps_rights_of(first_user);
-      if (kept_rights && runtime.transaction.changed_catalog())
+      require_same_types_for_indexes(change, *before, change.changed_);
+      const bool same_defaults = change.relies_on_same_defaults(*seen);
+      if (!same_defaults && runtime.mode.repeatable()) throw definition_conflict();
+      stands = same_defaults && (last_version == first_version || change.keeps_rights_of(first_user));
+      if (stands && runtime.transaction.changed_catalog())
         log_new_sequence_names(runtime.services.database, *before, change.catalog());
     });
-    if (kept_rights) return;
+    if (stands) return;
   }
 }
 
@@ -103,6 +104,16 @@ bool SchemaChange::keeps_rights_of(const StoredRole& before) {
   };
   return now.superuser || (!before.superuser && (now.can_create_schemas || !before.can_create_schemas) &&
                            std::ranges::all_of(created_in_, may_still_create));
+}
+
+bool SchemaChange::relies_on_same_defaults(const Catalog& seen) {
+  return std::ranges::all_of(relied_on_, [&](Oid oid) {
+    const Routine* then = find_routine(seen, oid);
+    const Routine* now = then != nullptr && !changed_.contains(oid) ? find_routine(catalog(), oid) : nullptr;
+    return now == nullptr ||
+           std::ranges::equal(then->arguments(), now->arguments(), {}, &RoutineParameter::default_text,
+                              &RoutineParameter::default_text);
+  });
 }
 
 // Its records were made from the newest catalog, but its later statements see them beside those of its
@@ -145,6 +156,12 @@ QualifiedName::QualifiedName(std::vector<std::string> parts) {
 SqlError SchemaChange::missing_relation(const QualifiedName& name) {
   if (!name.schema.empty() && !find_schema(catalog(), name.schema)) return missing_schema(name.schema);
   return {sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name.name};
+}
+
+SqlError definition_conflict() {
+  return SqlError(sqlstate::kSerializationFailure,
+                  "could not serialize access due to a concurrent change of a definition")
+      .with_origin(SqlError::Origin::kRefusalOfSession);
 }
 
 SqlError wrong_kind(std::string_view name, std::string_view expected) {

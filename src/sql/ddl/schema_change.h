@@ -35,7 +35,8 @@ class SchemaChange {
   // Runs a statement. It is undone and made again if it would hold others up while it waits for a further
   // lock, or if that wait is part of a deadlock.
   static void run_giving_way(Runtime& runtime, const std::function<void(SchemaChange&)>& action);
-  // The same under a snapshot, for DDL. It is also made again if its role has lost a right meanwhile (S12).
+  // The same under a snapshot, for DDL. It is also made again if its role has lost a right meanwhile (S12),
+  // or a function whose default arguments it may have stored has got others.
   static void run(Runtime& runtime, const std::function<void(SchemaChange&)>& action);
 
   // One round of a loop that changes many objects. The catalogs that were first seen in it end with it.
@@ -110,7 +111,10 @@ class SchemaChange {
 
   template <class T>
   void save(const T& object) {
-    if constexpr (std::derived_from<T, Object>) rely_on_schema(object);
+    if constexpr (std::derived_from<T, Object>) {
+      rely_on_schema(object);
+      changed_.insert(object.oid);
+    }
     if constexpr (std::same_as<T, Table>) {
       rely_on_others(object, relations_used_by(object));
     } else if constexpr (std::derived_from<T, Object>) {
@@ -125,6 +129,7 @@ class SchemaChange {
     runtime.catalog_changed();
   }
   void erase(const auto& object) {
+    changed_.insert(object.oid);
     writer_.erase(object);
     runtime.catalog_changed();
   }
@@ -139,6 +144,7 @@ class SchemaChange {
   void rely_on_others(const Object& object, std::set<Oid> relations);
   // Those on a relation are tested under its lock, and so cannot be lost.
   bool keeps_rights_of(const StoredRole& before);
+  bool relies_on_same_defaults(const Catalog& seen);
   void acquire_above(Oid table, txn::LockMode mode);
   void rely_on_schema(const Object& object);
   Oid make_temporary_schema();
@@ -151,11 +157,13 @@ class SchemaChange {
   bool holds_up_others_ = false;
   std::set<Oid> created_in_;
   std::set<Oid> locked_;
+  std::set<Oid> changed_;
   std::vector<std::pair<CatalogPtr, MemoryCharge>> seen_;
   std::set<std::pair<Oid, std::string>> claimed_;
   std::set<Oid> relied_on_;
 };
 
+[[nodiscard]] SqlError definition_conflict();  // 40001
 [[nodiscard]] SqlError wrong_kind(std::string_view name, std::string_view expected);
 // Throws 42809 unless it is a materialized view, or is none.
 void require_kind(const Table& table, bool materialized);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/ddl/index_needs.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/release_gate.h"
 #include "sql/ddl/triggers.h"
@@ -344,6 +345,7 @@ void TableEditor::store() {
           return part.type == TypeId::kJsonb || is_newly_storable(part.type);
         }))
       require_upgraded_shard(change_.runtime, "an index on this type");
+    if (index.tree == TreeId{}) hold_needs_of(change_, index);
   }
   limit_expressions(expressions_of(table_), expressions_of(before_));
   add_foreign_keys();

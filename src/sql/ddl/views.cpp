@@ -156,9 +156,7 @@ View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStm
       if (outputs != nullptr) *outputs = columns;
       return view;
     }
-    if (runtime.mode.repeatable())
-      throw SqlError(sqlstate::kSerializationFailure,
-                     "could not serialize access due to a concurrent change of a definition");
+    if (runtime.mode.repeatable()) throw definition_conflict();
   }
 }
 

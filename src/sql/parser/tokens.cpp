@@ -18,6 +18,13 @@ bool is_string_token(std::string_view token) {
          (token.size() > 1 && (token[0] == '$' || (to_lower(token[0]) == 'e' && token[1] == '\'')));
 }
 
+std::string name_in(std::string_view token) {
+  if (!token.starts_with('"')) return lowercase(token);
+  std::string name;
+  for (std::size_t i = 1; i + 1 < token.size(); i += token[i] == '"' ? 2 : 1) name += token[i];
+  return name;
+}
+
 std::string_view Tokens::next() {
   skip_blanks();
   const std::size_t start = at_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <string_view>
 
 namespace tideline::sql {
@@ -28,5 +29,7 @@ class Tokens {
 
 // In single quotes or dollar quotes.
 [[nodiscard]] bool is_string_token(std::string_view token);
+// As the parser reads a word or a quoted name.
+[[nodiscard]] std::string name_in(std::string_view token);
 
 }  // namespace tideline::sql

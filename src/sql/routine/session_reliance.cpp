@@ -120,13 +120,6 @@ class BodyReader {
     return false;
   }
 
-  static std::string name_in(std::string_view token) {
-    if (!token.starts_with('"')) return lowercase(token);
-    std::string name;
-    for (std::size_t i = 1; i + 1 < token.size(); i += token[i] == '"' ? 2 : 1) name += token[i];
-    return name;
-  }
-
   static bool computes_third_argument(Tokens call) {
     int depth = 0;
     int commas = 0;
