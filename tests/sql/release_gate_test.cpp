@@ -32,5 +32,21 @@ TEST_F(ReleaseGateTest, HoldsAViewWithAConstantOfANewType) {
           {"CREATE VIEW late AS SELECT id FROM payments WHERE at > '2027-01-04 17:00'", "CREATE VIEW"}});
 }
 
+TEST_F(ReleaseGateTest, AStatementThatIsDeniedDoesNotFinishTheUpgrade) {
+  given("CREATE USER visitor; CREATE USER payer IN ROLE pg_write_all_data");
+  TestSession visitor(node, "visitor");
+  TestSession payer(node, "payer");
+  for (const std::string_view text :
+       {"CREATE PUBLICATION p", "CREATE TYPE pair AS (a int)", "CREATE MATERIALIZED VIEW v AS SELECT 1",
+        "CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "CREATE AGGREGATE a(int) (SFUNC = f, STYPE = int)"})
+    EXPECT_EQ(payer(text), "42501") << text;
+  EXPECT_EQ(visitor("CREATE TEMP TABLE t (n int)"), "42501");
+  EXPECT_EQ(visitor("SELECT pg_logical_emit_message(true, 'a', 'b')"), "42501");
+  EXPECT_FALSE(is_finished);
+  EXPECT_EQ(payer("CREATE TEMP TABLE t (n int)"), "CREATE TABLE");
+  EXPECT_TRUE(is_finished);
+}
+
 }  // namespace
 }  // namespace tideline::sql_test

@@ -92,12 +92,12 @@ Options options_of(const PgQuery__DefineStmt& statement) {
 void create_aggregate(SchemaChange& change, const Node& node) {
   const PgQuery__DefineStmt& statement = *node.define_stmt;
   Runtime& runtime = change.runtime;
-  require_upgraded_shard(runtime, "CREATE AGGREGATE");
   refuse_other_fields(statement.base, {"kind", "defnames", "args", "definition", "replace"});
   if (!NODE_IS(*statement.args[0], LIST) || statement.args[1]->integer->ival >= 0)
     throw unsupported("an aggregate of * or of an ordered set");
   Routine routine =
       begin_routine(change, NODES(statement, defnames), NODES(*statement.args[0]->list, items), false);
+  require_upgraded_shard(runtime, "CREATE AGGREGATE");
   routine.volatility = Volatility::kImmutable;
 
   const Options options = options_of(statement);

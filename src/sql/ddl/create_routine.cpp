@@ -323,13 +323,13 @@ void save_new_routine(SchemaChange& change, Routine& routine, bool may_replace) 
 void create_routine(SchemaChange& change, const Node& node) {
   const PgQuery__CreateFunctionStmt& statement = *node.create_function_stmt;
   Runtime& runtime = change.runtime;
-  require_upgraded_shard(runtime, statement.is_procedure != 0 ? "CREATE PROCEDURE" : "CREATE FUNCTION");
   if (statement.sql_body != nullptr)
     throw unsupported("a body with RETURN or BEGIN ATOMIC").with_hint("Write it as a string, after AS.");
   refuse_other_fields(statement.base,
                       {"is_procedure", "replace", "funcname", "parameters", "return_type", "options"});
   Routine routine = begin_routine(change, NODES(statement, funcname), NODES(statement, parameters),
                                   statement.is_procedure != 0);
+  require_upgraded_shard(runtime, statement.is_procedure != 0 ? "CREATE PROCEDURE" : "CREATE FUNCTION");
   set_result(runtime, routine, statement.return_type);
   set_body(routine, NODES(statement, options));
   apply_routine_options(change, routine, NODES(statement, options));

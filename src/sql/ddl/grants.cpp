@@ -179,4 +179,20 @@ void grant_privileges(SchemaChange& change, const PgQuery__GrantStmt& statement)
   throw unsupported("a privilege on a " + type);
 }
 
+void require_some_right_to_write(const Runtime& runtime, const Catalog& in, std::string_view what) {
+  const StoredRole& user = runtime.role(in);
+  if (user.superuser || user.writes_all || user.can_create || user.can_create_schemas) return;
+  for (const auto& [oid, schema] : in.schemas) {
+    if (!schema->name.starts_with(kTemporarySchemaAlias) && runtime.may(in, *schema, privilege::kCreate))
+      return;
+  }
+  for (const auto& [oid, table] : in.tables) {
+    if (table->persistence != Persistence::kTemporary &&
+        runtime.may(in, *table, privilege::kInsert | privilege::kUpdate | privilege::kDelete))
+      return;
+  }
+  throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for {}", what)
+      .with_hint("Grant the role a right to write some table, or CREATE on some schema.");
+}
+
 }  // namespace tideline::sql

@@ -168,6 +168,7 @@ void TableEditor::add_key(const PgQuery__Constraint& constraint, const std::vect
   refuse_other_fields(constraint.base,
                       {"contype", "conname", "keys", "including", "nulls_not_distinct", "options"});
   check_storage_options(NODES(constraint, options));
+  (void)change_.may_create_in(table_.schema, {}, false);
   Index index{.constraint_oid = change_.new_oid(),
               .name = constraint.conname,
               .unique = true,

@@ -336,6 +336,10 @@ bool attach_or_detach(SchemaChange& change, const PgQuery__AlterTableStmt& state
   return true;
 }
 
+void require_owner_of_partitions(SchemaChange& change, const Table& table) {
+  for (const Table* each : tree_of(change.catalog(), table)) change.require_owner(*each, "table");
+}
+
 void require_consistent_tree(const Catalog& catalog, const Table& table,
                              const PgQuery__AlterTableCmd& command, bool only) {
   const auto require_all = [&] {

@@ -16,4 +16,7 @@ bool attach_or_detach(SchemaChange& change, const PgQuery__AlterTableStmt& state
 void require_consistent_tree(const Catalog& catalog, const Table& table,
                              const PgQuery__AlterTableCmd& command, bool only);
 
+// For a change of columns, constraints or triggers that passes down.
+void require_owner_of_partitions(SchemaChange& change, const Table& table);
+
 }  // namespace tideline::sql

@@ -269,7 +269,6 @@ void date_name(SchemaChange& change, Publication& publication) {
 
 void create(SchemaChange& change, const Node& node) {
   const PgQuery__CreatePublicationStmt& statement = *node.create_publication_stmt;
-  require_upgraded_shard(change.runtime, "CREATE PUBLICATION");
   change.lock_gently();
   Publication publication;
   publication.all_tables = statement.for_all_tables != 0;
@@ -281,6 +280,7 @@ void create(SchemaChange& change, const Node& node) {
   if (publication.all_tables) await_writers(change, publication);
   add_objects(change, publication, Objects(change, NODES(statement, pubobjects)));
   require_whole_partitioned_tables(change.catalog(), publication);
+  require_upgraded_shard(change.runtime, "CREATE PUBLICATION");
   date_name(change, publication);
   change.save(publication);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/ddl/schema_change.h"
 #include "sql/engine.h"
 #include "sql/exec/runtime.h"
 
@@ -21,6 +22,7 @@ bool is_known_to_last_release(TypeId type) {
 
 void require_upgraded_shard(Runtime& runtime, std::string_view command) {
   const CatalogPtr catalog = runtime.latest_catalog();
+  if (!catalog->shuts_out_last_release()) require_some_right_to_write(runtime, *catalog, command);
   const Result<bool> changed = mark_shard_upgraded(runtime.services.engine, runtime.transaction, *catalog);
   if (!changed)
     throw SqlError(sqlstate::kNotInPrerequisiteState, "{}", changed.error().context(command).message);

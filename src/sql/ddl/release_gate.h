@@ -18,6 +18,7 @@ class Runtime;
 
 // For a statement that writes, before it makes a kind of object that 0.4.0 lacks. Throws 55000 unless every
 // member is known to run this release. Afterwards a node of 0.4.0 can neither serve nor lead.
+// No rollback undoes that, so test the rights first.
 void require_upgraded_shard(Runtime& runtime, std::string_view command);
 // The same outside a session. True if it has changed the catalog.
 [[nodiscard]] Result<bool> mark_shard_upgraded(Engine& engine, txn::Transaction& transaction,

@@ -76,6 +76,7 @@ void rename_member(SchemaChange& change, const Table& top, const PgQuery__Rename
                      statement.subname);
   }
   for (const Table* each : tables) {
+    change.require_owner(*each, "table");
     Table table = *each;
     of_column ? rename_column(table, statement.subname, statement.newname)
               : rename_constraint(change, table, statement.subname, statement.newname);
@@ -99,6 +100,7 @@ void rename_object(SchemaChange& change, const PgQuery__RenameStmt& statement) {
   if (!found) throw change.missing_relation(name);
   if (type == "SEQUENCE" || (found->kind == RelationKind::kSequence && !of_member)) {
     Sequence sequence = change.lock_sequence(name);
+    (void)change.may_create_in(sequence.schema, {}, false);
     change.rename(sequence.schema, sequence.name, statement.newname);
     return change.save(sequence);
   }
@@ -109,6 +111,7 @@ void rename_object(SchemaChange& change, const PgQuery__RenameStmt& statement) {
   if (type == "MATVIEW") require_kind(table, true);
   if (of_member) return rename_member(change, table, statement);
   if (of_index) {
+    (void)change.may_create_in(table.schema, {}, false);
     rename_index(change, table, name.name, statement.newname);
   } else {
     (void)change.may_create_in(table.schema, statement.newname, false);

@@ -208,6 +208,7 @@ Oid SchemaChange::require_schema(std::string_view name) {
 }
 
 Oid SchemaChange::make_temporary_schema() {
+  require_some_right_to_write(runtime, catalog(), "a temporary object");
   require_own_session(runtime, "create temporary objects");
   if (runtime.temporary_schema == 0) runtime.settings.bind_privately(runtime.temporary_schema = new_oid());
   if (catalog().schemas.contains(runtime.temporary_schema)) return runtime.temporary_schema;
@@ -249,6 +250,7 @@ Oid SchemaChange::schema_to_create_in(std::string_view name) {
       name.empty() ? runtime.search_path(catalog(), false) : std::vector{require_schema(name)};
   if (path.empty()) throw SqlError(sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
   if (path[0] == runtime.temporary_schema) return make_temporary_schema();
+  if (path[0] == runtime.temporary_schema) return make_temporary_schema();  // By its own name.
   (void)may_create_in(path[0], {}, false);
   return path[0];
 }

@@ -223,6 +223,9 @@ void alter_role_setting(SchemaChange& change, const PgQuery__AlterRoleSetStmt& s
 void drop_roles(SchemaChange& change, const PgQuery__DropRoleStmt& statement);
 void grant_roles(SchemaChange& change, const PgQuery__GrantRoleStmt& statement);
 void grant_privileges(SchemaChange& change, const PgQuery__GrantStmt& statement);
+// For what needs no right in PostgreSQL, but burdens the whole shard here. Throws 42501 unless the role has
+// some right to write or to create.
+void require_some_right_to_write(const Runtime& runtime, const Catalog& in, std::string_view what);
 // One whom the user may make an owner.
 Oid new_owner(SchemaChange& change, const PgQuery__RoleSpec& role);
 const StoredRole& find_role(SchemaChange& change, const PgQuery__RoleSpec& role);

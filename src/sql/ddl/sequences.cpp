@@ -135,6 +135,7 @@ void create_sequence(SchemaChange& change, const PgQuery__CreateSeqStmt& stateme
 
 Oid create_column_sequence(SchemaChange& change, const Table& table, std::uint16_t column,
                            NodeList option_list, bool for_identity) {
+  (void)change.may_create_in(table.schema, {}, false);
   const SequenceOptions options(option_list, true);
   Sequence sequence;
   sequence.name = options.find("sequence_name") != nullptr

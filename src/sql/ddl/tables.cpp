@@ -72,6 +72,18 @@ txn::LockMode lock_for(const Node* node) {
                                                         : txn::LockMode::kExclusive;
 }
 
+bool reaches_partitions(const Node* command) {
+  switch (command->alter_table_cmd->subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ReplicaIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
+      return false;
+    default:
+      return true;
+  }
+}
+
 SqlError unsupported_change(const PgQuery__AlterTableCmd& command) {
   return unsupported("ALTER TABLE ... " + enum_name(pg_query__alter_table_type__descriptor, command.subtype));
 }
@@ -321,6 +333,8 @@ void alter_table(SchemaChange& change, const PgQuery__AlterTableStmt& statement)
   if (editor.table().materialized) std::ranges::for_each(NODES(statement, cmds), require_fit_for_view);
   const bool only = statement.relation->inh == 0;
   if (only) editor.keep_from_partitions();
+  if (!only && std::ranges::any_of(NODES(statement, cmds), reaches_partitions))
+    require_owner_of_partitions(change, editor.table());
   for (const Node* command : NODES(statement, cmds))
     require_consistent_tree(change.catalog(), editor.table(), *command->alter_table_cmd, only);
   apply_all(change, editor, NODES(statement, cmds));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/triggers.h"
 #include "sql/ddl/release_gate.h"
@@ -106,6 +107,10 @@ void create(SchemaChange& change, const Node& node) {
                        "events", "columns", "when_clause", "deferrable", "initdeferred"});
   Table table = lock_to_create(change, *statement.relation);
   Trigger trigger = bind_trigger(change, table, statement);
+  if (trigger.has(Trigger::kForRow)) {
+    for (const Table* each : tree_of(change.catalog(), table))
+      change.runtime.require(change.catalog(), *each, privilege::kTrigger);
+  }
   if (Trigger* old = find_trigger(table, trigger.name)) {
     if (statement.replace == 0 || old->is_constraint() || old->inherited_from != 0)
       throw duplicate("trigger", table, trigger.name);

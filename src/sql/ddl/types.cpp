@@ -48,12 +48,12 @@ void create_enum(SchemaChange& change, const Node& node) {
 }
 
 void create_composite(SchemaChange& change, const Node& node) {
-  require_upgraded_shard(change.runtime, "CREATE TYPE ... AS");
   const NodeList columns = NODES(*node.composite_type_stmt, coldeflist);
   if (columns.empty()) throw unsupported("a composite type without attributes");
   if (columns.size() > kMaxColumns)
     throw SqlError(sqlstate::kTooManyColumns, "types can have at most {} attributes", kMaxColumns);
   UserType type = new_type(change, {change.runtime, *node.composite_type_stmt->typevar});
+  require_upgraded_shard(change.runtime, "CREATE TYPE ... AS");
   for (const Node* item : columns) {
     const PgQuery__ColumnDef& column = *item->column_def;
     refuse_other_fields(column.base, {"colname", "type_name", "is_local"});

@@ -332,7 +332,6 @@ Oid define_materialized_view(SchemaChange& change, const PgQuery__CreateTableAsS
   const PgQuery__IntoClause& into = *statement.into;
   refuse_other_fields(into.base, {"rel", "col_names", "options", "on_commit", "skip_data"});
   check_storage_options(NODES(into, options), true);
-  require_upgraded_shard(change.runtime, "a materialized view");
   PgQuery__ViewStmt as_view = PG_QUERY__VIEW_STMT__INIT;
   as_view.view = into.rel;
   as_view.aliases = into.col_names;
@@ -343,6 +342,7 @@ Oid define_materialized_view(SchemaChange& change, const PgQuery__CreateTableAsS
 
   std::optional<Table> table = new_table(change, *into.rel, into.on_commit, statement.if_not_exists != 0);
   if (!table) return 0;
+  require_upgraded_shard(change.runtime, "a materialized view");
   if (table->persistence != Persistence::kPermanent || needs_temporary_relations(change, view))
     throw unsupported("a materialized view that is unlogged or temporary, or reads temporary relations,");
   static_cast<Object&>(view) = static_cast<const Object&>(*table);
