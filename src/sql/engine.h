@@ -79,6 +79,7 @@ inline constexpr std::string_view kWaitingForStandby = "waiting for a standby";
 struct SessionInfo {
   std::uint32_t id = 0;
   std::string user;
+  std::uint32_t user_oid = 0;  // Another role may get its name.
   std::string database;
   std::string application;
   std::string client_address;

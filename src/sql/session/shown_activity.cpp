@@ -10,6 +10,11 @@ constexpr std::size_t kMaxKeptBytes = 16 * kKiB;  // A longer text is not kept a
 
 }  // namespace
 
+void ShownActivity::set_user(std::uint32_t oid) {
+  const std::scoped_lock lock(mutex_);
+  identity_.user_oid = oid;
+}
+
 void ShownActivity::set_application(std::string name) {
   const std::scoped_lock lock(mutex_);
   identity_.application = std::move(name);

@@ -18,6 +18,7 @@ class ShownActivity {
                   .database = login.database.empty() ? login.user : login.database,
                   .client_address = login.client_address} {}
 
+  void set_user(std::uint32_t oid);
   void set_application(std::string name);
   // `text` is empty unless it differs from the script's in its literals.
   void run(const std::shared_ptr<const Script>& script, std::string_view text, Instant transaction_started,

@@ -39,7 +39,7 @@ struct Activity : SessionInfo {
 // As in PostgreSQL, only a superuser may look into another role's session, or stop it.
 bool may_reach(Runtime& runtime, const SessionInfo& session) {
   const StoredRole& user = runtime.role(runtime.catalog());
-  return user.superuser || user.name == session.user;
+  return user.superuser || user.oid == session.user_oid;
 }
 
 std::vector<Activity> list_activity(const Catalog& /*catalog*/, Environment& environment) {
@@ -106,7 +106,7 @@ void add_activity_view(std::vector<SystemView>& views) {
           .column("leader_pid", kInt4, Value())
           .column("usesysid", kOid,
                   [](R r, const Reader& reader) {
-                    const StoredRole* role = reader.catalog.find_role(r.user);
+                    const StoredRole* role = reader.catalog.find_role(r.user_oid);
                     return role != nullptr ? ViewValue(role->oid) : ViewValue();
                   })
           .column("usename", kName, &SessionInfo::user)
