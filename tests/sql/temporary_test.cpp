@@ -33,7 +33,7 @@ TEST_F(TemporaryTest, NoSharedPlanLeadsToAnotherSessionsTable) {
 }
 
 TEST_F(TemporaryTest, GoesWithItsSession) {
-  given("CREATE USER clerk; CREATE TEMP TABLE kept (n int)");
+  given("CREATE USER clerk IN ROLE pg_write_all_data; CREATE TEMP TABLE kept (n int)");
   EXPECT_EQ(TestSession(node, "clerk")(
                 "CREATE TEMP TABLE t (id serial PRIMARY KEY); COMMIT; BEGIN; INSERT INTO t DEFAULT VALUES"),
             "INSERT 0 1");
