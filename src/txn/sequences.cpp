@@ -7,8 +7,6 @@
 namespace tideline::txn {
 namespace {
 
-constexpr std::uint64_t kValuesPerRange = 1024;
-
 std::optional<std::int64_t> value_after(const SequenceState& state, const SequenceRules& rules) {
   if (!state.called) return state.last;
   std::int64_t next = 0;

@@ -15,6 +15,8 @@ namespace tideline::txn {
 // Each call raises `dependency` to the record that its answer relies on. Thread-safe.
 class Sequences {
  public:
+  static constexpr std::uint64_t kValuesPerRange = 1024;  // One record lets a sequence give so many.
+
   [[nodiscard]] Result<std::optional<std::int64_t>> next(PageCache& cache, TreeId sequence,
                                                          const SequenceRules& rules,
                                                          const RangePayload& payload, Lsn& dependency);

@@ -9,12 +9,14 @@ namespace {
 // Two databases begin alike. One goes on, and is given up for the other.
 class GivenNumbersTest : public EngineTest {
  protected:
-  void roll_back(std::string_view shared, std::string_view later) {
+  // What `begun` does has not committed at the target.
+  void roll_back(std::string_view shared, std::string_view later, std::string_view begun = "SELECT") {
     TestNode abandoned;
     abandoned.lead();
     TestSession other(abandoned);
     given(shared);
     ASSERT_TRUE(other.session->query(shared));
+    ASSERT_TRUE(other.session->query(begun));
     Log& log = abandoned.storage.cache->log();
     Lsn at = log.end();
     ASSERT_TRUE(other.session->query(later));
@@ -48,6 +50,15 @@ TEST_F(GivenNumbersTest, EachSequenceGoesOnInItsOwnSteps) {
       "CREATE SEQUENCE ring MAXVALUE 9000 CYCLE; SELECT setval('ring', 8990)",
       "ALTER SEQUENCE up INCREMENT 1; SELECT nextval('up'), nextval('down'), nextval('ring')");
   expect({{"SELECT nextval('up'), nextval('down'), nextval('idle'), nextval('ring')", "1043|-1025|1|1015"}});
+}
+
+TEST_F(GivenNumbersTest, NoIdOfAnAbandonedSequenceIsGivenAgain) {
+  std::string creations;
+  for (int count = 0; count < 1100; ++count)
+    creations += "CREATE SEQUENCE abandoned; DROP SEQUENCE abandoned;";
+  roll_back("SELECT", creations);
+  given("CREATE SEQUENCE kept");
+  expect({{"SELECT 'kept'::regclass::oid::bigint >= 16384 + 1100", "t"}});
 }
 
 TEST_F(GivenNumbersTest, WhatWasDoneToASequenceLaterHidesNoNumber) {
@@ -141,6 +152,25 @@ TEST_F(GivenNumbersTest, ALogWithoutNamesIsKnownToHideARestartedSequence) {
   roll_back("CREATE SEQUENCE s", "SELECT nextval('s'); ALTER SEQUENCE s RESTART 5000; SELECT nextval('s')");
   EXPECT_TRUE(misses_some);
   expect({{"SELECT nextval('s') > 1", "t"}});
+}
+
+TEST_F(GivenNumbersTest, AMigrationThatIsOpenAtTheTargetHidesNoNumber) {
+  roll_back("CREATE SEQUENCE restarted; CREATE TABLE t (id serial)", "COMMIT",
+            "BEGIN; ALTER SEQUENCE restarted RESTART 2000; SELECT nextval('restarted');"
+            "CREATE TABLE copy (id bigserial); INSERT INTO copy SELECT FROM generate_series(1, 1500);"
+            "DROP TABLE t; ALTER TABLE copy RENAME TO t");
+  expect({{"SELECT nextval('restarted'), nextval('t_id_seq')", "3024|2049"}});
+}
+
+TEST_F(GivenNumbersTest, NorDoesOneThatNeverCommits) {
+  roll_back("CREATE SEQUENCE s", "ROLLBACK", "BEGIN; ALTER SEQUENCE s RESTART 2000; SELECT nextval('s')");
+  expect({{"SELECT nextval('s')", "2001"}});
+}
+
+TEST_F(GivenNumbersTest, ARestartDoesNotPassForACycle) {
+  roll_back("CREATE SEQUENCE ring MAXVALUE 999999 CYCLE; SELECT setval('ring', 5000)",
+            "SELECT nextval('ring'); ALTER SEQUENCE ring RESTART; SELECT nextval('ring')");
+  expect({{"SELECT nextval('ring')", "6025"}});
 }
 
 TEST_F(GivenNumbersTest, ARenamedCycleGoesOnFromItsLatestNumber) {

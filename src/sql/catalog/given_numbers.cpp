@@ -46,11 +46,18 @@ void widen(Span& known, const Span& span) {
   known = {std::min(known.lowest, span.lowest), std::max(known.highest, span.highest), span.latest};
 }
 
+// Otherwise a latest number that lies behind the others comes from a restart.
+bool may_have_wrapped(const Span& span, txn::SequenceState state, const txn::SequenceRules& rules) {
+  const __int128_t range = __int128_t{rules.increment} * txn::Sequences::kValuesPerRange;
+  return rules.cycle && (rules.increment > 0 ? std::max(span.highest, state.last) + range > rules.max
+                                             : std::min(span.lowest, state.last) + range < rules.min);
+}
+
 // The first of the sequence's own steps that covers the span, if that is ahead of `state`. Its bounds and its
 // increment may be changed again, so neither may cut the span short.
 std::optional<std::int64_t> step_to_pass(const Span& span, txn::SequenceState state,
                                          const txn::SequenceRules& rules) {
-  if (rules.cycle) return std::clamp(span.latest, rules.min, rules.max);
+  if (may_have_wrapped(span, state, rules)) return std::clamp(span.latest, rules.min, rules.max);
   const bool rising = rules.increment > 0;
   const std::int64_t goal = rising ? span.highest : span.lowest;
   if (rising ? goal < state.last : goal > state.last) return std::nullopt;
@@ -93,6 +100,36 @@ void log_new_sequence_names(txn::Database& database, const Catalog& before, cons
     const bool gave = state && state->called && !sequence->rules.cycle;
     const Span span = gave ? Span{state->last, state->last, state->last} : kNoNumbers;
     Change(database.cache()).commit(RecordKind::kPages, named(after, *sequence, span));
+  }
+}
+
+void DrawnNumbers::note(CatalogPtr catalog, Oid sequence, std::int64_t number) {
+  Drawn& drawn = drawn_.try_emplace(sequence, kNoNumbers, catalog).first->second;
+  widen(drawn.span, {number, number, number});
+  drawn.at_last = std::move(catalog);
+}
+
+void DrawnNumbers::prepare_commit(txn::Database& database, const CatalogPtr& catalog) {
+  for (auto& [oid, drawn] : drawn_) {
+    const Sequence* sequence = catalog->find_sequence(oid);
+    if (sequence == nullptr) continue;
+    // Others may draw the rest of its present range.
+    Lsn logged_at;
+    const auto state =
+        txn::Sequences::read_logged(database.cache(), sequence->tree, logged_at).value_or(std::nullopt);
+    note(catalog, oid, state && state->called ? state->last : drawn.span.latest);
+    drawn.is_up_to_date = true;
+  }
+}
+
+void DrawnNumbers::log(txn::Database& database, txn::Transaction& transaction) {
+  for (const auto& [oid, drawn] : std::exchange(drawn_, {})) {
+    // Only its latest number tells how far a cycle has come.
+    if (!drawn.is_up_to_date && drawn.at_last->find_sequence(oid)->rules.cycle) continue;
+    Bytes payload;
+    for (const CatalogPtr& catalog : {drawn.at_first, drawn.at_last})
+      payload += named(*catalog, *catalog->find_sequence(oid), drawn.span);
+    transaction.depend_on(Change(database.cache()).commit(RecordKind::kPages, payload));
   }
 }
 
@@ -139,6 +176,11 @@ Result<> GivenNumbers::pass(txn::Database& database) const try {
   transaction.begin();
   const CatalogPtr newest = CatalogCache().get(transaction, must(transaction.snapshot()));
   const Catalog& catalog = *newest;
+  // Spans go by ids, so no two histories may give one id to different sequences.
+  for (const std::int64_t reached : must(unnamed_.reached_by(database.cache(), kOidSequence))) {
+    if (reached > must(transaction.read_sequence(kOidSequence)).value_or(txn::SequenceState()).last)
+      must(transaction.set_sequence(kOidSequence, {reached, true}));
+  }
   std::map<std::string, const Sequence*> by_name;
   for (const auto& [oid, sequence] : catalog.sequences) {
     by_name[qualified_name(catalog, sequence->schema, sequence->name)] = sequence.get();

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "sql/catalog/schema.h"
+#include "sql/catalog/store.h"
 #include "sql/catalog/unnamed_ranges.h"
 
 namespace tideline::sql {
@@ -33,7 +33,8 @@ class GivenNumbers {
   [[nodiscard]] Spans spans() const { return with_latest(spans_); }
 
   // Moves each sequence past the numbers that were given under its id, its name or its column's name. One
-  // that cycles goes on from the latest. Repeating this changes nothing. On a primary; it waits for no flush.
+  // that has wrapped round goes on from the latest. Repeating this changes nothing. On a primary; it waits
+  // for no flush.
   [[nodiscard]] Result<> pass(txn::Database& database) const;
 
   [[nodiscard]] Bytes encode() const;
@@ -51,6 +52,27 @@ class GivenNumbers {
   UnnamedRanges unnamed_;
   std::map<Oid, Span> in_history_;  // Only of the one being read, since another may reuse an id.
   Lsn read_until_;
+};
+
+// What a transaction drew after it changed the catalog. It may have given those sequences new trees, whose
+// ranges count for nothing at a target before its end. So it logs them again once it has ended.
+class DrawnNumbers {
+ public:
+  void note(CatalogPtr catalog, Oid sequence, std::int64_t number);
+  [[nodiscard]] bool empty() const { return drawn_.empty(); }
+  // Just before a commit, with the catalog that it makes.
+  void prepare_commit(txn::Database& database, const CatalogPtr& catalog);
+  // The transaction's answer then waits for those records too.
+  void log(txn::Database& database, txn::Transaction& transaction);
+
+ private:
+  struct Drawn {
+    GivenNumbers::Span span;
+    CatalogPtr at_first;  // These two name the sequence.
+    CatalogPtr at_last;
+    bool is_up_to_date = false;
+  };
+  std::map<Oid, Drawn> drawn_;
 };
 
 }  // namespace tideline::sql

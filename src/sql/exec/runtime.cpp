@@ -292,6 +292,7 @@ std::int64_t Runtime::draw(Oid oid, std::optional<Privileges> any_of) {
   const Sequence& sequence = open_sequence(oid, any_of);
   const auto value = must(
       transaction.next_value(sequence.tree, sequence.rules, range_payload(*latest_view_.catalog, sequence)));
+  if (value && transaction.changed_catalog()) drawn_numbers.note(latest_view_.catalog, oid, *value);
   if (!value) {
     const bool rising = sequence.rules.increment > 0;
     throw SqlError(sqlstate::kSequenceLimitExceeded, "nextval: reached {} value of sequence \"{}\" ({})",
@@ -330,6 +331,7 @@ void Runtime::set_value(Oid oid, std::int64_t value, bool called) {
   }
   must(transaction.set_sequence(sequence.tree, {value, called},
                                 range_payload(*latest_view_.catalog, sequence)));
+  if (called && transaction.changed_catalog()) drawn_numbers.note(latest_view_.catalog, oid, value);
   if (called) sequence_values_[oid] = value;
 }
 

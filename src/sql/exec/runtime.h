@@ -7,6 +7,7 @@
 #include <stop_token>
 
 #include "runtime/task.h"
+#include "sql/catalog/given_numbers.h"
 #include "sql/catalog/namespaces.h"
 #include "sql/catalog/store.h"
 #include "sql/catalog/temporary_schemas.h"
@@ -268,6 +269,7 @@ class Runtime final : public Environment {
   TransactionMode mode;
   Settings settings;
   EventQueue events{*this};
+  DrawnNumbers drawn_numbers;
   std::shared_ptr<Notifier> notifier;  // Once it has needed one.
   Oid temporary_schema = 0;  // Once it has needed one. A rollback or DISCARD may have removed it since.
   std::function<bool(Oid table)> has_cursor_on;

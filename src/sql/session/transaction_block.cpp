@@ -24,10 +24,13 @@ void TransactionBlock::commit() {
   runtime_.events.before_commit();
   runtime_.events.end_transaction();
   if (runtime_.temporary_schema != 0 && runtime_.transaction.has_written()) apply_on_commit(runtime_);
+  if (!runtime_.drawn_numbers.empty())
+    runtime_.drawn_numbers.prepare_commit(runtime_.services.database, runtime_.latest_catalog());
   const bool notifies = runtime_.notifier && runtime_.notifier->prepare_commit();
   const bool wrote = runtime_.transaction.has_written();
   if (wrote && killed_.stop_requested()) throw terminated();
   notifies ? runtime_.notifier->commit() : void(must(runtime_.transaction.commit()));
+  runtime_.drawn_numbers.log(runtime_.services.database, runtime_.transaction);
   portals_.committed();
   runtime_.settings.commit();
   gate_.transaction_ended(wrote);
@@ -40,6 +43,7 @@ void TransactionBlock::roll_back() noexcept {
   runtime_.events.end_transaction();
   if (runtime_.notifier) runtime_.notifier->roll_back_to(0);
   runtime_.transaction.rollback();
+  runtime_.drawn_numbers.log(runtime_.services.database, runtime_.transaction);
   runtime_.settings.roll_back_to(0);
   gate_.transaction_ended(false);
   state_ = State::kNone;
