@@ -29,6 +29,32 @@ Runs RunCover::runs() const {
 }
 
 Result<Bytes> RunCover::changes(std::span<const PageRange> pages, const std::stop_token& stop) {
+  constexpr std::uint64_t kPortionBytes = 16 * kMiB;
+  constexpr std::uint64_t kMostBytesUnderWay = 3 * kPortionBytes;
+  constexpr std::uint64_t kUncountedBytes = 2 * kMiB;  // A statement's read does not wait for a fill.
+  const Runs present = runs();
+  if (bytes_across(present, pages) <= kUncountedBytes) return read_portion(pages, stop);
+  Bytes all;
+  for (const std::vector<PageRange>& portion : portions_of(present, pages, kPortionBytes)) {
+    const std::uint64_t bytes = std::min(bytes_across(present, portion), kPortionBytes);
+    MutexLock lock(mutex_);
+    if (!portion_ended_.wait(
+            lock, stop, [&]() REQUIRES(mutex_) { return bytes_under_way_ + bytes <= kMostBytesUnderWay; }))
+      return fail(ErrorCode::kStopped, "the read was stopped");
+    bytes_under_way_ += bytes;
+    lock.unlock();
+    const Result<Bytes> list = read_portion(portion, stop);
+    lock.lock();
+    bytes_under_way_ -= bytes;
+    portion_ended_.notify_all();
+    lock.unlock();
+    if (!list) return fail(list.error());
+    all += *list;
+  }
+  return all;
+}
+
+Result<Bytes> RunCover::read_portion(std::span<const PageRange> pages, const std::stop_token& stop) {
   while (true) {
     std::shared_ptr<const Run> spoiled;
     Result<Bytes> list = read_changes(runs(), pages, cache_, stop, &spoiled);

@@ -29,6 +29,7 @@ class RunCover {
   [[nodiscard]] Result<Bytes> changes(std::span<const PageRange> pages, const std::stop_token& stop);
 
  private:
+  Result<Bytes> read_portion(std::span<const PageRange> pages, const std::stop_token& stop);
   Result<Runs> cover(Stretch stretch, std::span<const std::uint64_t> lengths, const std::stop_token& stop);
   Result<Runs> make_own(Stretch stretch, const std::stop_token& stop);
   Result<Runs> merge_own(const Runs& runs, const std::stop_token& stop);
@@ -46,6 +47,8 @@ class RunCover {
   Runs runs_ GUARDED_BY(mutex_);
   std::uint64_t spare_bytes_ GUARDED_BY(mutex_);
   std::shared_ptr<Repository> scratch_ GUARDED_BY(mutex_);
+  std::uint64_t bytes_under_way_ GUARDED_BY(mutex_) = 0;
+  CondVar portion_ended_;
 };
 
 }  // namespace tideline::repo

@@ -81,6 +81,38 @@ Result<Bytes> read_changes(const Runs& runs, std::span<const PageRange> pages, F
   return merge_changes(std::move(lists));
 }
 
+std::uint64_t bytes_across(const Runs& runs, std::span<const PageRange> pages) {
+  if (pages.empty()) return 0;
+  std::uint64_t most_in_one = 0;
+  for (const PageRange& range : pages) most_in_one += range.count * kPageBytes;
+  std::uint64_t marks = 0;
+  for (const auto& run : runs) {
+    marks += std::ranges::upper_bound(run->marks, end_of(pages.back())) -
+             std::ranges::upper_bound(run->marks, number_of(pages.front().first));
+  }
+  return std::min(marks * Run::kMarkBytes, most_in_one * runs.size());
+}
+
+std::vector<std::vector<PageRange>> portions_of(const Runs& runs, std::span<const PageRange> pages,
+                                                std::uint64_t bytes) {
+  std::vector<std::vector<PageRange>> portions;
+  std::vector<std::vector<PageRange>> uncut{{pages.begin(), pages.end()}};  // The lowest last.
+  while (!uncut.empty()) {
+    std::vector<PageRange> next = std::move(uncut.back());
+    uncut.pop_back();
+    if (bytes_across(runs, next) <= bytes || (next.size() == 1 && next[0].count == 1)) {
+      portions.push_back(std::move(next));
+      continue;
+    }
+    if (const auto [first, count] = next[0]; next.size() == 1)
+      next = {{first, count / 2}, {first + count / 2, count - count / 2}};
+    const auto middle = next.begin() + std::ssize(next) / 2;
+    uncut.emplace_back(middle, next.end());
+    uncut.emplace_back(next.begin(), middle);
+  }
+  return portions;
+}
+
 std::uint64_t page_count_of(const Runs& runs) {
   std::uint64_t count = 0;
   for (const auto& run : runs) {

@@ -14,6 +14,15 @@ using Runs = std::vector<std::shared_ptr<const Run>>;
                                          std::shared_ptr<const Run>* spoiled = nullptr,
                                          std::size_t requests_at_once = 32);
 
+// About how much the runs hold from the first of these sorted pages to the last.
+[[nodiscard]] std::uint64_t bytes_across(const Runs& runs, std::span<const PageRange> pages);
+
+// Cuts sorted pages into portions, in order, of which the runs hold at most about `bytes`. Many runs may hold
+// the same pages, and read_changes() has all their lists in memory at once.
+[[nodiscard]] std::vector<std::vector<PageRange>> portions_of(const Runs& runs,
+                                                              std::span<const PageRange> pages,
+                                                              std::uint64_t bytes);
+
 // Past the last page that they change.
 [[nodiscard]] std::uint64_t page_count_of(const Runs& runs);
 
