@@ -61,8 +61,10 @@ class Rollbacks {
     add_point();
     for (std::uint64_t rounds = 1 + dice().below(3); rounds > 0; --rounds) {
       for (std::uint64_t steps = 2 + dice().below(12); steps > 0; --steps) take_a_step();
-      roll_back();
+      roll_back(dice().pick(points_));
     }
+    if (dice().one_in(3)) roll_back_an_idle_shard();
+    if (dice().one_in(4)) roll_back_into_packs();
     await_health();
     check_a_restore();
     end_run();
@@ -131,6 +133,70 @@ class Rollbacks {
     }
   }
 
+  // Enough to fill a segment. Its few large values keep each one, so those are worth packing.
+  void add_log() {
+    run("DROP TABLE IF EXISTS filler; "
+        "CREATE TABLE filler AS SELECT repeat(md5(k::text), CASE k % 60 WHEN 0 THEN 100 ELSE 30 END) "
+        "FROM generate_series(1, 2500) k");
+  }
+
+  void pass_checkpoints() const { pass(2 * shard_.settings.redo_time + 2s); }
+
+  // A standby's last changes are in its patches, and all its later log edits no page. It deletes a segment
+  // only then, once another has returned, and is away itself through the rollback.
+  void roll_back_an_idle_shard() {
+    count("idle rollbacks");
+    paying_ = false;
+    std::vector<Host*> standbys = shard_.members();
+    std::erase(standbys, &shard_.primary());
+    run("INSERT INTO t0 SELECT k, repeat('x', 200) FROM generate_series(5000, 6000) k ON CONFLICT DO "
+        "NOTHING");
+    standbys.front()->cut_power(1000h);
+    add_log();
+    for (Host* host : shard_.members()) check_point(*host);
+    run("UPDATE t0 SET note = 'y' || substr(note, 2) WHERE k IN (5000, 5500, 6000)");
+    pass_checkpoints();
+    add_point();
+    const Point target = points_.back();
+    add_point();
+    pass_checkpoints();
+    standbys.front()->down_until = true_time();
+    await_health();
+    pass(dice().between(1s, 15s));
+    if (standbys.back() != &shard_.primary()) standbys.back()->cut_power(1000h);
+    roll_back(target);
+    paying_ = true;
+  }
+
+  // After each rollback, a large value is sized to end where the abandoned one did.
+  void roll_back_into_packs() {
+    paying_ = false;
+    pass(4s);
+    add_point();
+    for (int tries = 0; tries < 3; ++tries) {
+      roll_back(points_.back());
+      // Each timeline begins with a little more log than the last.
+      const std::uint64_t begun =
+          on_primary("its position", [](Host& host) {
+            return host.ask<Lsn>(kPatience, [](Node& node) { return node.status().saved; });
+          }).bytes_since(points_.back().target.lsn.value_or(Lsn()));
+      run(fmt::format("INSERT INTO t0 VALUES (9000, repeat('v', {})) ON CONFLICT DO NOTHING",
+                      7000 - std::min<std::uint64_t>(begun, 4000)));
+      add_log();
+      for (Host* host : shard_.members()) check_point(*host);
+      pass(15s);
+      await_health();
+      watch_.check_pages();
+    }
+    rows_ = on_primary("reading", rows_of);
+    count("rollbacks that were repeated");
+    paying_ = true;
+  }
+
+  static void check_point(Host& host) {
+    (void)host.ask<void>(kPatience, [](Node& node) { return node.checkpoint({}, {}); });
+  }
+
   void back_up() {
     const repo::BackupRequest request{.id = repo::new_backup_id(), .incremental = dice().one_in(2)};
     Host& host = shard_.primary();
@@ -166,6 +232,7 @@ class Rollbacks {
   void pay(const std::stop_token& stop) {
     std::set<std::string> numbers;
     for (std::uint64_t id = 0; sleep_for(dice().between(5ms, 100ms), stop); ++id) {
+      if (!paying_) continue;
       auto client = Client::connect(shard_.primary().config, 1s);
       if (!client) continue;
       const std::uint64_t sent_after = notice_rollback();
@@ -206,9 +273,9 @@ class Rollbacks {
     return armed;
   }
 
-  void roll_back() {
+  void roll_back(const Point& point) {
     rows_ = on_primary("reading", rows_of);
-    aimed_at_ = dice().pick(points_);
+    aimed_at_ = point;
     std::vector<Host*> standbys;
     const auto has_standby = [&] {
       standbys = shard_.members();
@@ -218,8 +285,7 @@ class Rollbacks {
     if (!eventually(kRecoveryTime, has_standby)) broken("stuck", "no standby: {}", shard_.describe());
     const Timeline timeline = shard_.record().timeline;
     for (Host* host : shard_.members()) {
-      if (dice().one_in(2))
-        (void)host->ask<void>(kPatience, [](Node& node) { return node.checkpoint({}, {}); });
+      if (dice().one_in(2)) check_point(*host);
     }
     std::vector<std::shared_ptr<bool>> traps(dice().below(3));
     for (auto& trap : traps) trap = set_a_trap();
@@ -306,6 +372,7 @@ class Rollbacks {
   Point aimed_at_;
   Timeline given_way_;  // The last whose primary gave way by itself.
   std::uint64_t noticed_ = 0;
+  bool paying_ = true;
   // What the shard must hold.
   Client::Rows rows_;
   Payments payments_;
