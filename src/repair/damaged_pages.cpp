@@ -101,6 +101,7 @@ Result<> begin_mending(Control& control, std::span<const PageId> pages) {
   return control.update([&](ControlState& state) {
     state.condition = Condition::kRewinding;
     state.rewind_from = Lsn::max();
+    state.promised = std::max(state.promised, state.history.newest());  // It has copied no older pages.
   });
 }
 

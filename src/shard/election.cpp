@@ -206,7 +206,8 @@ bool starts_alone(const ShardRecord& record, const std::string& self, Reports re
   if (record.sync_set.empty() || record.awaits_archive || mandate == Mandate::kAcceptDataLoss) return true;
   const History& history = best_log(record, reports, self).history;
   return std::ranges::none_of(reports, [&](const NodeReport& other) {
-    return may_be_sync(record, self, other.name) && (other.copying || can_adopt(other, history));
+    return may_be_sync(record, self, other.name) &&
+           (other.copying || (can_adopt(other, history) && !predates_rollback(record, other)));
   });
 }
 

@@ -3,6 +3,16 @@
 #include "shard/sync_set.h"
 
 namespace tideline {
+namespace {
+
+Lsn start_of(const History& history, std::uint64_t timeline_number) {
+  for (const auto& [timeline, start] : history.entries()) {
+    if (timeline.number == timeline_number) return start;
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<ShardRecord> with_rollback(ShardRecord record, const std::string& leader, Timeline timeline,
                                   const Names& lost, bool all_archived) {
@@ -26,11 +36,14 @@ Result<ShardRecord> with_rollback(ShardRecord record, const std::string& leader,
 }
 
 bool another_rewinds_first(const ShardRecord& record, const std::string& self, Reports others, bool early) {
+  const NodeReport* leader = report_of(others, record.claimant);
+  const Lsn target = leader == nullptr ? Lsn() : start_of(leader->history, record.rollback_timeline);
   for (const Member& member : record.members) {
     if (!may_be_sync(record, record.claimant, member.name)) continue;
     if (member.name == self) return false;
     const NodeReport* other = report_of(others, member.name);
-    if (other == nullptr || other->vitals.symptom) continue;
+    // One that has yet to reach the target may need hours for that.
+    if (other == nullptr || other->vitals.symptom || other->end < target) continue;
     if (other->preparing || (other->sound && (early || (other->hears_primary && !other->serving))))
       return true;
   }

@@ -110,7 +110,7 @@ class Preparation {
     if (before_.electing() || before_.timeline != storage_.log().history().newest() ||
         storage_.control().state().condition != Condition::kSound)
       return fail(ErrorCode::kConflict, "a failover or a repair is under way");
-    const auto lease = TRY(repo::ReaderLease::take(repository_, plan_.needs_from(), stop));
+    lease_ = TRY(repo::ReaderLease::take(repository_, plan_.needs_from(), stop));
     staged_.history = summary_.history =
         TRY(history_after_rollback(*repository_, before_.claimed, plan_.history, plan_.target, stop));
     if (!others_save_writes(stop)) TRY(stop_writes(TimeLimit(kLongestDecision, stop).token()));
@@ -180,6 +180,8 @@ class Preparation {
     do {
       ShardRecord record = TRY(links_.records.refresh(stop));
       if (record.claimed != before_.claimed) return fail(ErrorCode::kConflict, "the primary changed");
+      if (!links_.is_member(record))
+        return fail(ErrorCode::kConflict, "{} was removed from the shard", config_.name);
       TRY(ask_to_stop(record, stop));
       if (record.stopped_at) return record;
     } while (before_.primary != config_.name && sleep_for(kLookGap, stop));
@@ -229,6 +231,7 @@ class Preparation {
   const repo::RestorePlan& plan_;
   RollbackSummary& summary_;
   const std::shared_ptr<repo::Repository> repository_ = links_.repo.repository()->patient();
+  std::unique_ptr<repo::ReaderLease> lease_;
   ShardRecord before_;
   StagedRollback staged_;
   std::optional<Instant> asked_at_;
@@ -244,6 +247,15 @@ Result<bool> was_recorded(Links& links, Timeline timeline, const std::stop_token
     if (touched) return false;
     if (touched.error().code != ErrorCode::kConflict) return fail(touched.error());
   }
+}
+
+// Not once the shard has gone on without this rollback. If this fails, the primary claims the repository
+// later, as after a forced failover.
+void claim_repository(Links& links, const History& history, const std::stop_token& stop) {
+  const TimeLimit limit(kLongestClaim, stop);
+  const Result<ShardRecord> record = links.records.refresh(limit.token());
+  if (record && record->timeline == history.newest())
+    (void)repo::claim(*links.repo.repository(), history, limit.token());
 }
 
 Result<> finish(const StagedRollback& staged, Storage& storage, Standing& standing, Links& links,
@@ -262,6 +274,7 @@ Result<> finish(const StagedRollback& staged, Storage& storage, Standing& standi
                                 .patience = config.failover_timeout},
                                stop);
   });
+  claim_repository(links, staged.history, standing.stopping());  // Expiry goes by the claimed history.
   TRY(storage.open_log());
   const Lsn fork = std::min(storage.log().history().fork_from(staged.history), target);
   TRY(staged.apply(storage, progress, standing.stopping()));
@@ -269,9 +282,7 @@ Result<> finish(const StagedRollback& staged, Storage& storage, Standing& standi
   storage.heard_saved({});
   storage.set_needs({});
   storage.keep_for_shard(std::min(storage.needed_by_members(), fork));
-  // If this fails, the primary claims the repository later, as after a forced failover.
-  (void)repo::claim(*links.repo.repository(), staged.history,
-                    TimeLimit(kLongestClaim, standing.stopping()).token());
+  claim_repository(links, staged.history, standing.stopping());  // The old primary may have pulsed since.
   report_warning("rollback.done", "took {} pages back to {}", staged.pages.size(), target);
   standing.set_state(NodeState::kCatchingUp, fmt::format("rolled back to {}", target));
   return fault_point("rollback.applied");
@@ -302,10 +313,10 @@ Result<RollbackSummary> roll_back(Storage& storage, Standing& standing, Links& l
                            fmt::format("fetching pages as they were at {}, for a rollback", plan.target));
     standing.set_preparing(true);
     prepared = storage.open_log();
-    if (prepared) {
-      prepared = Preparation(storage, standing, links, request, plan, summary)
-                     .run(repairs.copy_progress, EitherStop(stop, turn.stop).token());
-    }
+    const EitherStop interrupted(stop, turn.stop);
+    // Its lease keeps the target's backup until the repository knows of the new history.
+    Preparation preparation(storage, standing, links, request, plan, summary);
+    if (prepared) prepared = preparation.run(repairs.copy_progress, interrupted.token());
     standing.set_preparing(false);
     if (!prepared && turn.stop.stop_requested())
       prepared = fail(ErrorCode::kConflict, "a node's role changed meanwhile; retry");
