@@ -286,6 +286,7 @@ class RunningNode final : public Node {
     const std::unique_lock lock(resync_mutex_, std::try_to_lock);
     if (!lock) return fail(ErrorCode::kConflict, "{} is already being resynced", config_.name);
     (void)repairs_.take_resync_failure();  // Of a request that nobody waited for.
+    repairs_.resync_is_new = true;
     repairs_.resync_wanted = ResyncCause::kAsked;
     if (!standing_.end_turn_unless_leading()) {
       repairs_.resync_wanted = ResyncCause::kNone;

@@ -2,6 +2,7 @@
 
 #include "log/tightest_disk.h"
 #include "pages/parts.h"
+#include "runtime/fault.h"
 
 namespace tideline {
 
@@ -29,7 +30,8 @@ Result<PagesToPlace> pages_to_place(PageCache& cache, Lsn since) {
 }
 
 Result<> require_room(const Path& folder, std::uint64_t bytes) {
-  const ReservedDisk disk = with_reserve(TRY(disk_space(folder)), LogOptions().reserve_bytes);
+  ReservedDisk disk = with_reserve(TRY(disk_space(folder)), LogOptions().reserve_bytes);
+  if (!fault_point("pages.disk_space")) disk.free_bytes = 0;
   // Below half the reserve, a standby takes no log.
   const std::uint64_t needed = bytes + disk.reserve_bytes / 2;
   if (bytes == 0 || disk.free_bytes >= needed) return {};

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "base/memory.h"
+#include "repair/kept_values.h"
 #include "repair/pages_past.h"
 #include "runtime/fault.h"
 
@@ -216,6 +217,8 @@ Result<> Repair::resync(Sources sources, const std::stop_token& stop) {
   }));
   TRY(fault_point("resync.marked"));
   TRY(files->shrink(start.page_count));
+  if (!sound && !before.resync_mark && sources.kept)
+    TRY(take_kept_values(control, *files, start.page_count, sources.kept, progress_));
   PageCopier copier(*files, sources, progress_, stop,
                     sound ? raising_consistency_point(control, sources.witness) : PageCopier::BeforeWrite());
   while (true) {

@@ -6,6 +6,7 @@
 #include <set>
 #include <stop_token>
 
+#include "log/kept/transfer.h"
 #include "log/log.h"
 #include "pages/source.h"
 #include "repair/plan.h"
@@ -27,6 +28,7 @@ struct Sources {
   Sources(PageSource& standbys, PageSource& primary) : pages(standbys), witness(primary) {}
   PageSource& pages;
   PageSource& witness;
+  AskAboutKept kept;  // Optional.
 };
 
 struct RewindPlan {

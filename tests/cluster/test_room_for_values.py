@@ -1,10 +1,13 @@
 """Values of a few KiB on small disks. Each takes a whole page once it is copied. Mounting takes root."""
 
+import shutil
+
 import psycopg
 import pytest
 from harness import STEADY, eventually
 
 TABLE = "CREATE TABLE docs (id int PRIMARY KEY, body text)"
+RIGHT = "SELECT count(*) FROM docs WHERE body = repeat(md5(id::text), 94)"
 
 
 def is_admitted(shard, statement):
@@ -36,7 +39,22 @@ def test_deleting_every_other_value_makes_room(mount, folder, new_shard):
     for first in range(0, 44_000, 500):
         insist(shard, adding(first, 500))
         insist(shard, f"DELETE FROM docs WHERE id >= {first} AND id % 2 = 0")
-    assert shard.sql("SELECT count(*) FROM docs WHERE body = repeat(md5(id::text), 94)") == [(22_000,)]
+    assert shard.sql(RIGHT) == [(22_000,)]
+
+
+def test_a_lost_disk_is_cloned_onto_an_equal_one(mount, folder, new_shard):
+    shard = new_shard().up(settings=[STEADY, on_small_disk(mount, folder, "n3", 96), "redo_time=1s"])
+    shard.sql(TABLE)
+    # As pages they are more than the disk holds.
+    for first in range(0, 13_000, 500):
+        insist(shard, adding(first, 500))
+    shard.await_archive()
+    shard.run("cluster", "stop", "n3")
+    shutil.rmtree(folder / "disk/data")
+    shard.run("cluster", "start", "n3")
+    shard.await_state("n3", "standby")
+    assert shard.sql(RIGHT, node="n3") == [(13_000,)]
+    shard.run("compare")
 
 
 @pytest.mark.parametrize(("short", "megabytes"), [("n3", 128), ("n2", 88)])

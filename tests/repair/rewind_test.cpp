@@ -230,6 +230,20 @@ TEST_F(Rewind, AMendingFinishesOnlyWithTheListThatBelongsToItsReason) {
   expect_it_rejoins(next_);
 }
 
+TEST_F(Rewind, AMendingLongAfterARollbackIsNoResync) {
+  old_.lead();
+  const History history = old_.log->history();
+  const PageId page{3};
+  must(old_.control->update([](ControlState& state) { state.promised = {}; }));
+  mark_unusable(*old_.control, {ErrorCode::kCorrupt, "damaged"}, {&page, 1});
+  must(begin_mending(*old_.control, {&page, 1}));
+  const RepairFacts facts{.state = old_.control->state(),
+                          .log_end = old_.log->end(),
+                          .primary = {.history = history},
+                          .lossy_timeline = history.newest().number};
+  EXPECT_EQ(plan_repair(facts).pages, PagesToCopy::kDiverged);
+}
+
 TEST_F(Rewind, ACatchUpByPagesDropsNoLogThatOthersNeed) {
   diverge();
   must(rewind_from(next_));
@@ -239,6 +253,16 @@ TEST_F(Rewind, ACatchUpByPagesDropsNoLogThatOthersNeed) {
   EXPECT_EQ(old_.log->end(), fork_);
   EXPECT_TRUE(must(catch_up(Lsn::max())));
   EXPECT_GT(old_.log->start(), fork_);
+  expect_it_rejoins(next_);
+}
+
+TEST_F(Rewind, ACatchUpWithoutRoomForThePagesGoesByLog) {
+  diverge();
+  must(rewind_from(next_));
+  change_pages(*next_.cache, random_, {PageId{5000}, 10}, 10);
+  be_long_absent();
+  const ArmedFault full("pages.disk_space", [] { return fail(ErrorCode::kDiskFull, "full"); });
+  EXPECT_FALSE(must(catch_up(Lsn::max())));
   expect_it_rejoins(next_);
 }
 

@@ -69,7 +69,8 @@ Faults::Faults(Shard& shard) : shard_(shard) {
   const Duration spell = dice().one_in(3) ? Duration::max() : dice().spread(300ms, 20s);
   // Nor is so little worth packing, or sharing among threads, so half of the runs force each of those.
   std::set<std::string_view> overruled;
-  for (const char* point : {"pages.share_by_cost", "stream.threads_by_size", "replay.reader_deals"}) {
+  for (const char* point :
+       {"pages.share_by_cost", "stream.threads_by_size", "replay.reader_deals", "resync.has_room"}) {
     if (dice().one_in(2)) overruled.insert(point);
   }
   world().at_fault_point = [this, spell, overruled](std::string_view point) -> Result<> {
@@ -78,6 +79,7 @@ Faults::Faults(Shard& shard) : shard_(shard) {
       return fail(ErrorCode::kUnavailable, "full");
     if (point.starts_with("stream.relay.") || point == "stream.fetch")
       count(fmt::format("passes of {}", point));
+    if (point == "resync.values_taken") count("packs that a resync fetched");
     if (point == "log.kept.before_keep") count("log segments kept");
     if (point == "log.kept.before_install") count("collections of kept log");
     if (point == "pages.give_back_places") count("returns of logged pages' space");

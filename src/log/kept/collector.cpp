@@ -52,11 +52,6 @@ class StretchFinder {
   std::vector<std::uint32_t> before_;
 };
 
-ByteView stored_bytes(const Record& record) {
-  const std::size_t size = record.end.bytes_since(record.start);
-  return {record.edits.data() + record.edits.size() - size, size};
-}
-
 }  // namespace
 
 Collector::Collector(KeptLog& kept, Bin& bin, const LogOptions& options)

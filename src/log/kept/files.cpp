@@ -246,6 +246,12 @@ std::vector<SharedRecordFile> KeptFiles::list_kept() const {
   return values_of(kept_);
 }
 
+Segments::Extent KeptFiles::gap_before_log(Lsn log_start) const {
+  const MutexLock lock(mutex_);
+  return {kept_.empty() ? Lsn() : kept_.rbegin()->second->end,
+          std::min(block_start(log_start), segments_.empty() ? Lsn::max() : segments_.begin()->first)};
+}
+
 Result<> KeptFiles::install(const RecordFile& pack, const Path& written, Bin& bin) {
   TRY(fault_point("log.kept.before_install"));
   TRY(rename_file(written, folder_ / pack.name()));

@@ -69,6 +69,8 @@ class KeptFiles {
   // For the collector.
 
   [[nodiscard]] std::vector<SharedRecordFile> list_kept() const;  // In order.
+  // From the last kept file to the first segment. No segment will ever be kept there.
+  [[nodiscard]] Segments::Extent gap_before_log(Lsn log_start) const;
   [[nodiscard]] std::uint64_t next_pack_number() { return ++last_pack_; }
   // The synced file at `written` takes the place of the files within its positions.
   [[nodiscard]] Result<> install(const RecordFile& pack, const Path& written, Bin& bin);

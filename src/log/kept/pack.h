@@ -21,6 +21,11 @@ struct PackEntry {
   std::uint32_t size;
 };
 
+[[nodiscard]] inline ByteView stored_bytes(const Record& record) {
+  const std::size_t size = record.end.bytes_since(record.start);
+  return {record.edits.data() + record.edits.size() - size, size};
+}
+
 class PackWriter {
  public:
   // Overwrites `file`, with at most so many records.

@@ -24,6 +24,8 @@ struct RewindSummary {
 class Repairs {
  public:
   std::atomic<ResyncCause> resync_wanted = ResyncCause::kNone;
+  // A new request compares every page, since those that an earlier one did may have been damaged since.
+  std::atomic<bool> resync_is_new = false;
   CopyProgress copy_progress;
   std::atomic<std::uint64_t> mendings = 0;
 

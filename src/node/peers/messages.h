@@ -23,6 +23,7 @@ enum class Request : MessageType {
   kHurryArchive = 22,   // Gives nothing, once all that is saved is archived, or after some seconds.
   kStopWrites = 23,     // The name of a node that prepares a rollback; gives nothing. See write_stop.h.
   kRoomToGoBack = 24,   // A rollback's fork; gives nothing if the disk has room to follow it.
+  kKeptRecords = 25,    // See answer_about_kept().
   kTally = 30,          // Gives repo::Tally::known(), whether it may make a repository, and Home::state().
   kSettings = 31,       // See SettingsKeeper::answer().
   kOrigin = 40,         // Gives an Origin; see roles/shared_origin.h.

@@ -24,6 +24,8 @@ constexpr Duration kNoticeTime = 30ms;
 constexpr Duration kDamageCheckGap = 500ms;
 constexpr std::uint64_t kLeastLeadBytes = 64 * kMiB;  // Of the log over replay. Less would leave links idle.
 constexpr Duration kTurnGap = 50ms;
+constexpr Duration kLongestCensus = 5min;
+constexpr Duration kLongestStuckReplay = 5s;
 constexpr int kTimeoutsToBeginRewind = 3;
 constexpr int kRoundTripsToStream = 6;
 constexpr std::size_t kConduitsBetweenMachines = 8;  // A network may cap each connection; loopback does not.
@@ -192,15 +194,30 @@ class Follower {
     return facts;
   }
 
+  // A rollback takes a timeline of its own before its election, and only the record tells it from a failover.
+  bool may_have_missed_rollback() const {
+    const std::uint64_t known = links_.records.known()->claimed.number;
+    return std::ranges::any_of(primary_.history.entries(), [&](const History::Entry& entry) {
+      return known < entry.timeline.number && entry.timeline.number < turn_.timeline.number;
+    });
+  }
+
+  // This node may hold what the shard has given up.
+  Result<> read_record_without_clients() {
+    if (standing_.view().serving())
+      service_.shut_clients_out(NodeState::kCatchingUp, "asking etcd whether the shard has gone back");
+    TRY(links_.records.refresh(turn_.stop));
+    return {};
+  }
+
   Result<RepairPlan> choose() {
-    // A rollback takes a timeline of its own before its election.
-    if (links_.records.known()->claimed.number + 1 < turn_.timeline.number)
-      (void)links_.records.refresh(TimeLimit(config_.failover_timeout / 4, turn_.stop).token());
+    if (may_have_missed_rollback() &&
+        !links_.records.refresh(TimeLimit(config_.failover_timeout / 4, turn_.stop).token()))
+      TRY(read_record_without_clients());
     const bool record_is_current = links_.records.known()->claimed.number >= turn_.timeline.number;
     const RepairPlan plan = plan_repair(facts());
     if (plan.pages != PagesToCopy::kDiverged || record_is_current) return plan;
-    TRY(links_.records.refresh(
-        turn_.stop));  // Only etcd says whether this timeline came with a loss of data.
+    TRY(read_record_without_clients());  // Only etcd says whether this timeline came with a loss of data.
     return plan_repair(facts());
   }
 
@@ -259,6 +276,7 @@ class Follower {
     RejoinMethod method = RejoinMethod::kReplay;
     if (plan.pages == PagesToCopy::kDiffering) {
       method = RejoinMethod::kResync;
+      if (repairs_.resync_is_new.exchange(false)) TRY(drop_resync_mark(storage_.control()));
       service_.close_instance(NodeState::kResyncing,
                               fmt::format("copying the pages that differ from those of {}", leader_.name));
     } else if (plan.pages == PagesToCopy::kDiverged) {
@@ -304,7 +322,11 @@ class Follower {
         links_.peers->canvass(record.members, {.patience = config_.failover_timeout / 10}, stop);
     PageSources sources(config_, links_.peers->self(),
                         standbys_to_copy_from(record, answers.reports, primary_), leader_, primary_, stop);
-    Result<> outcome = repair.copy_pages(sources.sources(), stop);
+    Sources from = sources.sources();
+    from.kept = [&](ByteView request) {
+      return links_.peers->call(leader_, Request::kKeptRecords, request, now() + kLongestCensus, stop);
+    };
+    Result<> outcome = repair.copy_pages(from, stop);
     primary_is_damaged_ = sources.primary_is_damaged();
     return outcome;
   }
@@ -498,7 +520,22 @@ class Follower {
 
   void ask_leader(const std::stop_token& stop) {
     const auto report = links_.peers->ask(leader_, {.patience = kDamageCheckGap}, stop);
-    if (report && report->leading) hear(*report);
+    if (!report || !report->leading) return;
+    hear(*report);
+    relieve_if_stuck(*report);
+  }
+
+  // A winner that lacks pages cannot finish its replay while their repository is away. A whole node can.
+  void relieve_if_stuck(const NodeReport& leader) {
+    if (std::exchange(leader_replayed_, leader.replayed) != leader.replayed) leader_moved_at_ = now();
+    const ShardRecord record = *links_.records.known();
+    if (!leader.lacks_pages || leader.replayed > primary_.history.entries().back().start ||
+        now() < leader_moved_at_ + kLongestStuckReplay || storage_.control().state().lacks_pages() ||
+        record.paused || record.is_barred(config_.name))
+      return;
+    report_warning("election.relieving", "{} cannot fetch the pages that it lacks, so this node takes over",
+                   leader_.name);
+    (void)standing_.order(Mandate::kTakeOver, {});
   }
 
   const Config& config_;
@@ -517,6 +554,8 @@ class Follower {
   bool cache_is_cold_ = service_.instance() == nullptr;  // A warm one is worth more than a copy saves.
   bool primary_is_damaged_ = false;  // It had no sound copy of a page that the last repair asked for.
   bool primary_has_origin_ = false;
+  Lsn leader_replayed_;
+  Instant leader_moved_at_ = now();
   std::optional<RepairPlan> by_pages_;
   role::Parted parting_;
   std::optional<Error> lost_;  // Why the last stream ended.

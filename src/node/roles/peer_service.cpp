@@ -1,5 +1,6 @@
 #include "node/roles/peer_service.h"
 
+#include "log/kept/transfer.h"
 #include "node/common/waiting.h"
 #include "node/roles/copies.h"
 #include "node/roles/identity.h"
@@ -84,6 +85,8 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
     case Request::kRoomToGoBack:
       TRY(require_room_to_follow(service, links.config, Decoder(message.payload).get<Lsn>()));
       return Bytes();
+    case Request::kKeptRecords:
+      return answer_about_kept(storage.control().kept(), message.payload, stop);
     case Request::kTryDisk: {
       Decoder in(message.payload);
       const Path folder = folder_on(in.get<Resource>(), links.config.data_dir);

@@ -1,0 +1,91 @@
+"""What else may happen while a rollback runs, or after its leader has died."""
+
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import Payments, eventually, tideline
+
+from tests.torture.links import Links
+
+ROLL_BACK = ("rollback", "n3", "--to-name", "good", "--yes")
+PAID = "SELECT id FROM payments ORDER BY id"
+
+
+def make_a_mistake(shard, fault_of_n3=""):
+    shard.run("cluster", "stop", "n3")
+    shard.run("cluster", "start", "n3", env={"TIDELINE_FAULTS": fault_of_n3})
+    shard.await_state("n3", "standby")
+    shard.sql(Payments.TABLE)
+    shard.sql("INSERT INTO payments VALUES (1, 1)")
+    shard.run("backup", "create")
+    shard.run("restore-point", "good")
+    shard.sql("DELETE FROM payments")
+    shard.await_archive()
+
+
+def check_a_restore(shard, new_shard):
+    shard.primary()
+    shard.sql("INSERT INTO payments VALUES (3, 1)")
+    shard.await_archive()
+    copy = new_shard("copy").up("--from-repo", shard.dir / "repo", standbys=0)
+    assert copy.sql(PAID) == shard.sql(PAID)
+
+
+def test_a_leader_that_returns_too_late_leaves_the_repository_alone(steady_shard, new_shard):
+    shard = steady_shard
+    make_a_mistake(shard, "rollback.marked=crash")
+    assert "The rollback is recorded" in shard.heard(*ROLL_BACK).stderr
+    for name in ("n3", "n2", "n1"):
+        shard.run("cluster", "stop", name)
+    shard.run("restore", "--reuse", "--accept-data-loss", "--to-name", "good", "--into", shard.dir / "n1")
+    shard.run("rollback", "n1", "--yes")
+    for name in ("n2", "n1"):
+        shard.run("cluster", "start", name)
+    shard.primary()
+    shard.sql("INSERT INTO payments VALUES (2, 1)")
+    shard.await_archive()
+    shard.run("cluster", "start", "n3")
+    shard.await_state("n3", "standby")
+    check_a_restore(shard, new_shard)
+
+
+def test_an_expiry_after_the_decision_keeps_the_targets_backup(steady_shard, new_shard):
+    shard = steady_shard
+    make_a_mistake(shard, "rollback.marked=crash")
+    shard.run("backup", "create")
+    assert "The rollback is recorded" in shard.heard(*ROLL_BACK).stderr
+    shard.run("backup", "expire", "--keep", 1, check=False)  # A refusal is as good.
+    shard.run("cluster", "stop", "n3")
+    shard.run("cluster", "start", "n3")
+    check_a_restore(shard, new_shard)
+
+
+def test_a_leader_that_is_removed_meanwhile_decides_nothing(steady_shard):
+    shard = steady_shard
+    make_a_mistake(shard, "rollback.staged=sleep:10000")
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(shard.heard, *ROLL_BACK)
+        eventually("it stages", (shard.dir / "n3/rollback").exists)
+        # With --dir, that would also end its process. After a stall it may come too late, and be refused.
+        tideline("node", "remove", "n3", "--config", shard.dir / "shard.toml", check=False)
+        rolled_back = command.result().returncode == 0
+    shard.primary()
+    shard.sql("INSERT INTO payments VALUES (2, 1)")
+    assert shard.sql(PAID) == ([(1,), (2,)] if rolled_back else [(2,)])
+
+
+def test_a_standby_that_cannot_read_etcd_stops_serving(steady_shard):
+    shard, links = steady_shard, Links()
+    [endpoint] = tomllib.loads((shard.dir / "shard.toml").read_text())["etcd_endpoints"]
+    relay = links.route("n2", "etcd", ("127.0.0.1", int(endpoint.rpartition(":")[2])))
+    shard.run("cluster", "stop", "n2")
+    shard.run("cluster", "start", "n2", "--set", f"etcd_endpoints=https://{relay}")
+    shard.await_state("n2", "standby")
+    make_a_mistake(shard)
+    links.cut([("n2", "etcd")], loudly=True)
+    done = shard.heard(*ROLL_BACK)
+    assert done.returncode == 0, done.stderr
+    eventually("n2 asks etcd", lambda: shard.node("n2")["state"] == "catching_up")
+    links.heal(deliver_late=False)
+    shard.await_state("n2", "standby")
+    assert shard.sql(PAID, node="n2") == [(1,)]

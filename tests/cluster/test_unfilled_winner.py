@@ -1,0 +1,32 @@
+"""A winner that lacks pages cannot replay while their repository is away."""
+
+from harness import STEADY, eventually
+
+
+def test_a_whole_node_takes_over_from_it(lone_node, new_shard, monkeypatch):
+    lone_node.sql(
+        "CREATE TABLE t AS SELECT repeat(md5(n::text), 30) AS note FROM generate_series(1, 20000) n"
+    )
+    lone_node.run("backup", "create")
+    lone_node.down()
+    repo = lone_node.dir / "repo"
+    monkeypatch.setenv("TIDELINE_FAULTS", "fill.batch=fail")
+    shard = new_shard("new").up("--from-repo", repo, "--on-demand", settings=[STEADY, "edit_memory=1MiB"])
+    monkeypatch.delenv("TIDELINE_FAULTS")
+    shard.run("cluster", "stop", "n3")
+    shard.run("cluster", "start", "n3")
+    eventually("n3 is whole", lambda: shard.node("n3")["absent_bytes"] == 0)
+    shard.await_state("n3", "standby")
+    eventually(
+        "n3 leads", lambda: shard.run("switchover", "--to", "n3", check=False) and shard.primary() == "n3"
+    )
+    shard.await_sync_set("n1", "n2")
+    repo.rename(repo.with_name("gone"))
+    shard.sql("UPDATE t SET note = repeat(md5(note), 30)")
+
+    timeline = shard.status()["timeline"]
+    shard.kill("n3")
+    eventually("another has won", lambda: shard.status()["timeline"] > timeline)
+    shard.run("cluster", "start", "n3")
+    assert shard.primary() == "n3"
+    shard.sql("INSERT INTO t VALUES ('new')")
