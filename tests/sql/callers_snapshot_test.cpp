@@ -19,7 +19,8 @@ class CallersSnapshotTest : public EngineTest {
 TEST_F(CallersSnapshotTest, NoCommitShowsBetweenTwoCalls) {
   TestSession other(node);
   for (const std::string text :
-       {"CALL record(rate() + rate())", "DO $$BEGIN CALL record(rate() + rate()); END$$",
+       {"CALL record(rate() + rate())", "EXECUTE store(rate() + rate())",
+        "DO $$BEGIN CALL record(rate() + rate()); END$$",
         "INSERT INTO recorded VALUES (1), (1); ALTER TABLE recorded ALTER x TYPE bigint USING x * rate()"}) {
     given("DELETE FROM recorded; UPDATE rates SET rate = 100");
     EXPECT_EQ(other("BEGIN; SELECT pg_advisory_xact_lock(1); UPDATE rates SET rate = 7 RETURNING rate"), "7");

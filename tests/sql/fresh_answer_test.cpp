@@ -40,7 +40,9 @@ TEST_F(FreshAnswerTest, AStatementHasTheTypesOfTheMomentThatItReads) {
   prepare("today", count);
   prepare("told", count);
   EXPECT_TRUE(sql.session->describe_statement("told") && sql.session->sync());
+  given("PREPARE in_sql AS " + count);
   given(back);
+  EXPECT_EQ(sql("EXECUTE in_sql('" + noon + "')"), "1");
   prepare("then", count);
   prepare("all", "TABLE entries");
   EXPECT_EQ(run("then", {noon}), "1");

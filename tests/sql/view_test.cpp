@@ -87,6 +87,8 @@ TEST_F(ViewTest, GivesWhatItsQueryGaveWhateverIsRenamedOrAdded) {
            {R"(SELECT (SELECT U&"\0069d" FROM slot) AS x FROM old.t)", "1"},
            {"SELECT EXISTS (SELECT * FROM slot x JOIN slot y USING (opens), slot z)", "t"},
            {"SELECT * FROM live.t JOIN (SELECT 2.0 AS id) s USING (id)", "2.0"},
+           {"SELECT * FROM (SELECT 2 AS id) s JOIN live.t USING (id)", "2"},
+           {"SELECT * FROM live.t FULL JOIN (SELECT 2 AS id) s USING (id) ORDER BY 1", "1;2"},
            {"SELECT * FROM live.t LEFT JOIN (SELECT 2.0 AS id) s USING (id) WHERE id = 2", "2"},
            {"SELECT count(*) FROM live.t a NATURAL JOIN old.t b", "1"},
            {"SELECT date '2024-05-'\n'02' AS a, date U&'2024-05-0!0033' UESCAPE '!'",

@@ -129,8 +129,8 @@ void require_same_meaning(Runtime& runtime, const View& view, const ViewRecorder
         recorder.means_the_same(written))
       return;
   } catch (SqlError& error) {
-    error.location = -1;  // It is not in the client's text.
-    throw;
+    error.location = -1;                                   // It is not in the client's text.
+    if (error.state != sqlstate::kAmbiguousColumn) throw;  // A merged column of FULL JOIN has no qualifier.
   }
   throw unsupported(
       fmt::format("the query of view \"{}\", which cannot be kept with the same meaning,", view.name));

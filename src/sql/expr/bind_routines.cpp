@@ -287,12 +287,16 @@ ExprPtr ExprBinder::bind_variable(const PgQuery__ColumnRef& name) {
         .with_detail("It could refer to either a PL/pgSQL variable or a table column.");
   }
   if (is_missing) throw SqlError(sqlstate::kUndefinedColumn, "the record has no field \"{}\"", written());
-  return make_parameter(type, found->second, name.location);
+  const std::vector<std::int32_t>& modifiers = parameters_.variable_modifiers;  // None in a trigger's WHEN.
+  return make_parameter({type, modifiers.empty() ? -1 : modifiers[found->second]}, found->second,
+                        name.location);
 }
 
 void ParameterTypes::name_variables(const PgQuery__Node& statement, const VariableUses& named) {
   if (named.uses.empty()) return;
   conflict = named.conflict;
+  variable_modifiers.assign(named.modifiers.begin(), named.modifiers.end());
+  variable_modifiers.resize(types.size(), -1);
   const auto add_use = [&](const auto* name) {
     const auto use = std::ranges::lower_bound(named.uses, name->location, {}, &VariableUse::location);
     if (use != named.uses.end() && use->location == name->location) variables[name] = use->parameter;

@@ -56,6 +56,7 @@ struct ParameterTypes {
   std::vector<ExprPtr>* folded = nullptr;  // If set, it gets each expression before and after folding.
   // In a function: the parameter that each ColumnRef or ParamRef of a variable stands for.
   std::map<const void*, std::uint32_t> variables;
+  std::vector<std::int32_t> variable_modifiers;
   NameConflict conflict = NameConflict::kError;
 };
 

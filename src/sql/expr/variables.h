@@ -17,6 +17,7 @@ struct VariableUse {
 struct VariableUses {
   std::span<const VariableUse> uses;  // By location.
   NameConflict conflict = NameConflict::kError;
+  std::span<const std::int32_t> modifiers;  // By parameter. The values obey them.
 };
 
 }  // namespace tideline::sql

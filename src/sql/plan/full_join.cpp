@@ -89,6 +89,7 @@ JoinGroup::Item add_full_join(QueryScope& scope, FullJoinParts parts) {
                                 inner.lateral_inputs.end());
   }
   item.after = whole.needs.relations &= ~item.relations;
+  whole.merged = parts.merged;
   whole.kind = "Hash Full Join";
   whole.derived = std::make_unique<FullJoin>(scope, std::move(parts), item.after);
   return item;

@@ -20,6 +20,12 @@ std::vector<Assignment> folded(const QueryScope& scope, std::vector<Assignment> 
   return assignments;
 }
 
+// Null unless it is a column of FULL JOIN ... USING.
+ExprPtr merged_sides(const QueryScope& scope, const Expr& expr) {
+  const Relation* join = is_plain_column(expr) ? scope.relation_of(expr.index) : nullptr;
+  return join != nullptr && !join->merged.empty() ? join->merged[expr.index - join->first] : nullptr;
+}
+
 }  // namespace
 
 Grouping::Grouping(QueryScope& scope, std::span<const ExprPtr> keys, std::vector<GroupingSet> sets)
@@ -49,6 +55,11 @@ ExprPtr Grouping::replace(const ExprPtr& node) {
   scope_.planning.execution.tick();
   for (const Assignment& key : keys_) {
     if (same_expr(*key.value, *node)) return make_column(node->type, key.slot, 0, node->location);
+  }
+  if (const ExprPtr sides = merged_sides(scope_, *node)) return translate(sides);
+  for (const Assignment& key : std::span(keys_).first(node->kind == ExprKind::kCoalesce ? keys_.size() : 0)) {
+    if (const ExprPtr sides = merged_sides(scope_, *key.value); sides && same_expr(*sides, *node))
+      return key.value;
   }
   if (function_name(*node) == kGroupingCall) return grouping_bits(*node);
   if (node->kind == ExprKind::kAggregate) return add_aggregate(node);

@@ -47,6 +47,7 @@ struct Relation {
   OperatorPtr source;
   // Its first columns, if `source` gives them as one value. The row of a table may since have lost some.
   std::vector<Assignment> packed;
+  std::vector<ExprPtr> merged;  // For a FULL JOIN: what each column of its USING stands for.
   double rows = 100;
   ExprPtr set_call;  // Whose arguments may tell better.
 

@@ -152,8 +152,9 @@ void ViewRecorder::record_use(const VisibleColumn& column, std::uint16_t levels_
 // Columns that a table gains later are not the view's.
 void ViewRecorder::record_star(const PgQuery__ColumnRef& star, std::span<const VisibleColumn> columns) {
   // A column of USING may hide the only one that a table has so far.
-  const auto is_stored = [](const VisibleColumn& column) {
-    return column.relation->location >= 0 || column.merged;
+  const auto is_stored = [this](const VisibleColumn& column) {
+    return column.relation->location >= 0 ||
+           ((column.merged || !column.relation->merged.empty()) && !edits_.empty());
   };
   if (star.location >= 0 && !columns.empty() && std::ranges::none_of(columns, is_stored)) return;
   Star& recorded = stars_[star.location] = {star.n_fields};

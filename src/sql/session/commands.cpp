@@ -173,6 +173,7 @@ void Commands::describe(Prepared& prepared, Locks locks) {
       prepared.provisional->later_columns.reset();  // DECLARE gives no rows.
     }
   } else if (node != nullptr && NODE_IS(*node, EXECUTE_STMT)) {
+    follow_moment(node->execute_stmt->name);
     std::shared_ptr<Prepared>& named = find_statement(node->execute_stmt->name);
     if (named->provisional) renew(named);
     prepared.columns = named->columns;
@@ -442,12 +443,13 @@ void Commands::prepare(const Portal& portal, const PgQuery__PrepareStmt& stateme
   (void)runtime_.take_snapshot();
   for (const Node* type : NODES(statement, argtypes))
     prepared->parameters.add(bind_type(*type->type_name, runtime_));
-  describe(*prepared);
+  describe_for_moment(*prepared);
   add_statement(statement.name, std::move(prepared));
 }
 
 // Turns the portal of an EXECUTE into one of the statement that it names.
 void Commands::bind_arguments(Portal& portal, const PgQuery__ExecuteStmt& statement) {
+  follow_moment(statement.name);
   std::shared_ptr<Prepared>& named = find_statement(statement.name);
   if (named->provisional) renew(named);
   std::shared_ptr<Prepared> target = named;
@@ -458,7 +460,7 @@ void Commands::bind_arguments(Portal& portal, const PgQuery__ExecuteStmt& statem
                    statement.name)
         .with_detail(fmt::format("Expected {} parameters but got {}.", types.size(), statement.n_params));
   }
-  (void)runtime_.take_snapshot();
+  const Runtime::SeenByCallees seen_by_arguments(runtime_);
   TableScope scope(nullptr, "EXECUTE parameters");
   ExprBinder binder(scope, portal.prepared->parameters, runtime_);
   EvalContext context{&runtime_, &portal.arena, nullptr, portal.parameters.data()};

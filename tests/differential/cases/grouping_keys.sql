@@ -28,4 +28,7 @@ SELECT count(x), count(y), count(*) FROM (SELECT account AS x, account AS y, cou
 SELECT count(x), count(y), count(*) FROM (SELECT 'all' AS x, 'all' AS y, count(*) FROM booked GROUP BY ROLLUP (x, y)) q
 SELECT account, account, count(*) FROM booked GROUP BY ROLLUP (account, booked.account, 1) ORDER BY 1, 2
 SELECT count(*) FROM booked GROUP BY ROLLUP (account, booked.account, id) ORDER BY 1
+-- A merged column of FULL JOIN is the coalesce() of its sides.
+SELECT id FROM booked b FULL JOIN regions r USING (id) GROUP BY ROLLUP (b.id, r.id) ORDER BY 1
+SELECT coalesce(b.id, r.id) FROM booked b FULL JOIN regions r USING (id) GROUP BY ROLLUP (id) ORDER BY 1
 DROP VIEW by_region; DROP TABLE regions, booked; DROP SEQUENCE drawn_twice

@@ -17,4 +17,7 @@ SELECT try($$SELECT 1::numeric(5,1) AS a INTO r; r.a := 1.26$$)
 SELECT try($$SELECT amount + 0 AS a INTO r FROM invoice; r.a := 1.005$$)
 SELECT try($$FOREACH r IN ARRAY ARRAY(SELECT invoice FROM invoice) LOOP r.amount := 1.005; END LOOP$$)
 SELECT try($$SELECT amount INTO s FROM invoice; SELECT s = ROW(100.0), to_json(s) INTO r$$)
+SELECT try($$SELECT x AS a, 1 AS b INTO r; r.a := r.a / 3$$)
+SELECT try($$r := ROW(x); r.f1 := r.f1 / 3$$)
+SELECT try($$SELECT * INTO i FROM invoice; SELECT i.amount INTO s; SELECT s.amount, 1 INTO r; r.amount := 1.005$$)
 DROP FUNCTION try, any_invoice; DROP TABLE invoice; DROP DOMAIN above_zero; RESET search_path; DROP SCHEMA record_fields
