@@ -1,5 +1,7 @@
 """The steps of docs/undo.md, under load."""
 
+import json
+
 import pytest
 from harness import Payments, connect, eventually, free_ports
 
@@ -31,6 +33,12 @@ def contents(conninfo, as_of=""):
     with connect(conninfo, autocommit=True) as session:
         session.execute("SELECT set_config('tideline.as_of', %s, false)", [as_of])
         return [session.execute(f"SELECT * FROM {table} ORDER BY 1").fetchall() for table in TABLES]
+
+
+def unsure_salvage(shard, *words):
+    done = shard.run("salvage", *words, "--json", check=False)
+    assert done.returncode == 1 and done.stdout, done
+    return json.loads(done.stdout)
 
 
 @pytest.mark.parametrize(("window", "source"), [("1h", "history"), ("0s", "repository")])
@@ -91,7 +99,8 @@ def test_a_moment_stays_readable_on_every_node_across_a_failover(new_shard):
             assert contents(shard.conninfo(node), moment) == whole
     assert shard.status()["history"] == start
     assert f"readable from {start['from_time']}" in shard.run("status", check=False).stdout
-    found = shard.json("salvage", "accounts", "--to-name", "before", "--where", "id = 700")
+    found = unsure_salvage(shard, "accounts", "--to-name", "before", "--where", "id = 700")
+    assert "refer to other rows that accounts has lost" in found["doubts"][0]
     assert [table["rows"] for table in found["tables"]] == [1, 2, 1]
 
 
@@ -106,7 +115,7 @@ def test_a_partitions_rows_bring_the_cascades_of_its_table(new_shard):
     [(position,)] = shard.sql("SELECT pg_current_wal_lsn()::text")
     shard.sql("DELETE FROM early")
 
-    found = shard.json("salvage", "early", "--to-lsn", position)
+    found = unsure_salvage(shard, "early", "--to-lsn", position)
     assert [table["table"] for table in found["tables"]] == ["early", "notes"]
     assert found["not_searched"] == ["tags"]
 
@@ -151,9 +160,10 @@ def test_a_deleted_row_is_found_though_its_key_was_inserted_again(new_shard, tmp
     shard.sql("""INSERT INTO accounts VALUES (1, 'new'), (2, 'typed in again');
         UPDATE accounts SET t = 'other' WHERE id = 3""")
 
-    found = shard.json(
-        "salvage", "accounts", "--to-name", "before", "--work-dir", tmp_path, "--port", free_ports()
-    )["tables"]
+    words = ["salvage", "accounts", "--to-name", "before", "--work-dir", tmp_path, "--port", free_ports()]
+    done = shard.run(*words, "--json", check=False)
+    assert done.returncode == (1 if window == "0s" else 0), done.stderr
+    found = json.loads(done.stdout)["tables"]
     expected = {"accounts": [1], "back_accounts": [2], "cards": [1, 2], "unlinked_notes": [2]}
     if window == "0s":
         expected |= {"doubtful_accounts": [3], "doubtful_cards": [3]}

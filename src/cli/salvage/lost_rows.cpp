@@ -8,16 +8,15 @@
 #include <set>
 
 #include "cli/output.h"
-#include "cli/salvage/past_table.h"
+#include "cli/salvage/put_back.h"
 
 namespace tideline::cli {
 namespace {
 
 constexpr std::size_t kKeysAtOnce = 5000;
-constexpr std::string_view kRowDigest = "md5(row_to_json(t.*)::text)";
 
-std::string names_of(const std::vector<PastTable::Column>& columns, std::string_view between = ", ") {
-  return fmt::format("{}", fmt::join(columns | std::views::transform(&PastTable::Column::name), between));
+std::string digest_of(const TextRow& columns) {
+  return fmt::format("md5(ARRAY[t.{}::text]::text)", fmt::join(columns, "::text, t."));
 }
 
 // A relation `k` with these keys in its columns k0, k1 and so on.
@@ -40,21 +39,71 @@ std::string listed(const TextRows& keys, std::size_t width) {
   return fmt::format("unnest({}) AS k({})", fmt::join(arrays, ", "), fmt::join(names, ", "));
 }
 
-std::string has_listed_key(std::string_view alias, const std::vector<PastTable::Column>& key) {
-  TextRow parts;
-  for (const PastTable::Column& column : key)
-    parts.push_back(fmt::format("{}.{} = k.k{}::{}", alias, column.name, parts.size(), column.type));
-  return fmt::format("{}", fmt::join(parts, " AND "));
-}
+// A table in one session, with its names for the primary key of the past.
+struct KeyedTable {
+  KeyedTable(SqlConnection& in, const TableShape& shape, const TextRow& names)
+      : session(&in), name(shape.name) {
+    for (const std::string& column : names) key.push_back(*shape.find(&TableShape::Column::name, column));
+  }
+
+  [[nodiscard]] std::string has_listed_key(std::string_view alias) const {
+    TextRow parts;
+    for (const TableShape::Column& column : key)
+      parts.push_back(fmt::format("{}.{} = k.k{}::{}", alias, column.name, parts.size(), column.type));
+    return fmt::format("{}", fmt::join(parts, " AND "));
+  }
+
+  [[nodiscard]] std::string rows(std::string_view alias, const TextRows& keys) const {
+    return fmt::format("{} JOIN {} {} ON {}", listed(keys, key.size()), name, alias, has_listed_key(alias));
+  }
+
+  // An expression of the row of each key. Empty where there is no row.
+  [[nodiscard]] Result<std::map<TextRow, std::string>> look_up(const TextRows& keys,
+                                                               std::string_view expression) const {
+    std::map<TextRow, std::string> found;
+    if (keys.empty()) return found;
+    for (TextRow& row :
+         TRY(session->run(fmt::format("SELECT *, (SELECT {} FROM {} t WHERE {} LIMIT 1) FROM {}", expression,
+                                      name, has_listed_key("t"), listed(keys, key.size()))))) {
+      std::string value = std::move(row.back());
+      row.pop_back();
+      found[row] = std::move(value);
+    }
+    return found;
+  }
+
+  SqlConnection* session;
+  std::string name;
+  std::vector<TableShape::Column> key;
+};
+
+// Where a row is stored, and which write made it.
+struct RowMark {
+  static std::string expression(const TableShape& table, bool with_version) {
+    return fmt::format("{}::text || ' ' || {}", table.partitioned ? "t.tableoid" : table.oid,
+                       with_version ? "t.tideline_version" : "''");
+  }
+
+  RowMark(const TableShape& table, const std::string& value)
+      : holder(value.substr(0, value.find(' '))),
+        file(table.files.contains(holder) ? table.files.at(holder) : ""),
+        version(value.substr(value.find(' ') + 1)) {}
+
+  std::string holder;  // The OID of its table or partition. Empty if there is no row.
+  std::string file;
+  std::string version;
+};
 
 // What has become of a row of the past.
 enum class Fate : std::uint8_t {
   kGone,
-  kReplaced,  // Deleted, and its key was inserted again.
+  kReplaced,       // Deleted, and its key was inserted again.
+  kBack,           // The same, with the contents that it had.
+  kInAnotherFile,  // Its key is, with other contents, after a TRUNCATE or a rewrite. No version compares.
   kUpdatedOrReplaced,
   kUpdated,
   kUntouched,
-  kAlike,  // In a table that was emptied or rewritten, which leaves no versions to compare.
+  kAlike,  // It is as it was, but may have been deleted in between.
 };
 
 // By the column tideline_version. It counts a key's lives up to 255, but anew once clean-up has removed it.
@@ -69,95 +118,82 @@ void append(TextRows& rows, const TextRows& more) { rows.insert(rows.end(), more
 
 class LostRows {
  public:
-  LostRows(SqlConnection& past, SqlConnection& present, std::string schema, bool past_is_held)
-      : past_(past), present_(present), schema_(std::move(schema)), past_is_held_(past_is_held) {}
+  LostRows(SqlConnection& past, SqlConnection& present, std::string schema, const LossSearch& search)
+      : past_(past), present_(present), schema_(std::move(schema)), search_(search) {}
 
-  Result<Salvage> search(const std::string& oid, const std::string& condition) {
-    Place& first = *TRY(place_of(oid));
-    const std::string rows =
-        fmt::format("{} t WHERE ({}\n)", first.table.name, condition.empty() ? "true" : condition);
-    if (condition.empty()) TRY(suspect_emptied_with(first));
-    if (first.table.key.empty()) {
+  Result<Salvage> search(const std::string& oid) {
+    FoundRows& first = *TRY(place_of(oid));
+    const std::string rows = fmt::format("{} t WHERE ({}\n)", first.table.then.name,
+                                         search_.condition.empty() ? "true" : search_.condition);
+    if (search_.condition.empty()) TRY(suspect_emptied_with(first));
+    if (first.table.then.key.empty()) {
       TRY(take_all(first, rows));
     } else {
       pending_.push_back({&first, rows});
     }
     while (!pending_.empty()) TRY(step());
-    for (Place& place : std::views::values(places_)) {
-      TRY(count_keys_in_use(place));
+    for (auto& [table, place] : places_) {
+      if (!place.searched) continue;
       TRY(drop_settled_doubts(place));
+      for (const TableShape::ForeignKey& key : place.table.then.links) TRY(place_of(key.parent));
+      if (TRY(TableMatch::read(past_, present_, table, search_.same_history)) != place.table)
+        return fail(ErrorCode::kConflict, "{} was altered meanwhile; try again", place.table.then.name);
     }
-
-    Salvage found{.keyless = {keyless_.begin(), keyless_.end()}};
-    list_parents_first(first, found.tables);
-    for (const Place& place : std::views::values(places_)) {
-      if (place.unlinked.rows > 0) found.tables.push_back(with_updates(place));
-      if (place.doubtful.rows > 0) found.tables.push_back(place.doubtful);
-    }
-    for (const Place& place : std::views::values(places_)) {
-      if (place.back.rows > 0 && !found.tables.empty()) found.tables.push_back(place.back);
-    }
-    return found;
+    TRY(plan_put_back(present_, places_, found_));
+    return std::move(found_);
   }
 
  private:
-  struct Place;
-  struct Link {
-    const PastTable::Referrer* key;
-    const Place* parent;
-    bool operator==(const Link&) const = default;
-  };
-  struct Place {
-    PastTable table;
-    std::string name_now;  // Empty if it was dropped.
-    bool emptied = false;  // Truncated or dropped since; so seems one rewritten, or without its key.
-    SalvagedTable lost{SalvagedTable::kLost};
-    SalvagedTable back{SalvagedTable::kBack};
-    SalvagedTable unlinked{SalvagedTable::kUnlinked};
-    SalvagedTable doubtful{SalvagedTable::kDoubtful};
-    std::set<TextRow> alike;  // Those that a link has led to, as links may form a ring.
-    std::vector<Link> broken_links;
-    bool listed = false;
-  };
+  using Link = FoundRows::Link;
+  using Kind = SalvagedTable FoundRows::*;
+  using ByFate = std::map<Fate, TextRows>;
   // Rows of the past that may be lost.
   struct Suspects {
-    Place* place;
+    FoundRows* place;
     std::string from;          // It calls them `t`.
     std::optional<Link> link;  // By which they referred to lost rows,
     bool in_doubt = false;     // or else to rows that only may have been deleted.
     bool has_cursor = false;
   };
 
-  Result<Place*> place_of(const std::string& oid) {
+  Result<FoundRows*> place_of(const std::string& oid) {
     if (const auto known = places_.find(oid); known != places_.end()) return &known->second;
-    Place& place = places_[oid];
-    place.table = TRY(PastTable::read(past_, oid));
-    place.lost.name = place.back.name = place.unlinked.name = place.doubtful.name = place.table.name;
-    // It may have been made again, or renamed.
-    place.name_now = TRY(present_.run(
-        fmt::format("SELECT coalesce(to_regclass({}), (SELECT oid::regclass FROM pg_class WHERE oid = {}))",
-                    sql_literal(place.table.name), oid)))[0][0];
-    place.emptied =
-        place.name_now.empty() ||
-        TRY(present_.run(fmt::format(
-                R"(SELECT 1 FROM pg_class c JOIN pg_constraint ON conrelid = c.oid AND contype = 'p'
-                   WHERE relkind = 'r' AND relfilenode = ANY ('{{{}}}') AND to_regclass({})::oid = {} LIMIT 1)",
-                place.table.files, sql_literal(place.name_now), oid)))
-            .empty();
+    FoundRows& place = places_[oid];
+    place.table = TRY(TableMatch::read(past_, present_, oid, search_.same_history));
+    place.lost.name = place.back.name = place.unlinked.name = place.doubtful.name = place.table.then.name;
+    if (TRY(has_versions(place.table))) versioned_.insert(&place);
     return &place;
   }
 
-  // TRUNCATE cascades to whole tables, and so also to rows that referred to nothing.
-  Result<> suspect_emptied_with(Place& first) {
-    std::vector<Place*> emptied{&first};
-    for (std::size_t next = 0; first.emptied && next < emptied.size(); ++next) {
-      for (const PastTable::Referrer& key : emptied[next]->table.referrers) {
-        Place* const place = TRY(place_of(key.table));
-        if (!place->emptied || std::ranges::count(emptied, place) > 0) continue;
+  // A primary of 0.5.0 shows none.
+  Result<bool> has_versions(const TableMatch& table) {
+    if (!search_.same_history || !table.now) return false;
+    for (const TableShape* shape : {&table.then, &table.target()}) {
+      if (shape->key.empty() || shape->find(&TableShape::Column::name, "tideline_version") != nullptr)
+        return false;
+    }
+    TRY(present_.run("SAVEPOINT probe"));
+    const bool shown =
+        present_.run("SELECT t.tideline_version FROM " + table.target().name + " t LIMIT 0").has_value();
+    TRY(present_.run("ROLLBACK TO probe; RELEASE probe"));
+    return shown;
+  }
+
+  // TRUNCATE, even of one partition, cascades to whole tables, and so also to rows that referred to nothing.
+  Result<> suspect_emptied_with(FoundRows& first) {
+    if (first.table.files_gone() == 0) return {};
+    std::vector<FoundRows*> emptied{&first};
+    for (std::size_t next = 0; next < emptied.size(); ++next) {
+      for (const TableShape::ForeignKey& key : emptied[next]->table.then.referrers) {
+        FoundRows* const place = TRY(place_of(key.table));
+        const TableMatch& table = place->table;
+        if (table.files_gone() + table.detached.size() < table.then.files.size() ||
+            std::ranges::count(emptied, place) > 0)
+          continue;
         emptied.push_back(place);
-        const std::string rows = place->table.name + " t";
-        if (place->table.key.empty()) {
-          TRY(note_keyless(*place, rows));
+        const std::string rows = table.then.name + " t";
+        if (table.then.key.empty()) {
+          TRY(note_keyless(table.then.name, rows));
         } else {
           pending_.push_back({place, rows});
         }
@@ -166,51 +202,60 @@ class LostRows {
     return {};
   }
 
-  Result<> note_keyless(const Place& place, const std::string& rows) {
-    if (!keyless_.contains(place.table.name) && !TRY(past_.run("SELECT 1 FROM " + rows + " LIMIT 1")).empty())
-      keyless_.insert(place.table.name);
+  Result<> note_keyless(const std::string& table, const std::string& rows) {
+    if (std::ranges::count(found_.keyless, table) > 0 ||
+        TRY(past_.run("SELECT 1 FROM " + rows + " LIMIT 1")).empty())
+      return {};
+    found_.keyless.push_back(table);
+    found_.doubts.insert(table + " may have lost rows too, but has no primary key, and was not searched.");
     return {};
   }
 
-  Result<> count_keys_in_use(Place& place) {
-    if (place.name_now.empty() || place.table.key.empty() || place.lost.rows == 0) return {};
-    place.lost.keys_in_use = std::stoull(
-        TRY(present_.run(fmt::format("SELECT count(*) FROM {} s JOIN {} t USING ({})", place.lost.stored_in,
-                                     place.name_now, names_of(place.table.key))))[0][0]);
-    return {};
+  void note_detached(const TableMatch& table, const std::string& oid) {
+    found_.doubts.insert(fmt::format("{} is no longer a partition of {}, and was not searched.",
+                                     table.detached.at(oid), table.then.name));
   }
 
-  Result<> drop_settled_doubts(Place& place) {
+  Result<> drop_settled_doubts(FoundRows& place) {
+    const TextRow& key = place.table.then.key;
     for (const SalvagedTable* certain : {&place.lost, &place.back}) {
       if (place.doubtful.rows == 0 || certain->rows == 0) continue;
       place.doubtful.rows -= std::stoull(TRY(present_.run(fmt::format(
-          "WITH d AS (DELETE FROM {} t USING {} c WHERE (t.{}) = (c.{}) RETURNING 1) SELECT count(*) FROM d",
-          place.doubtful.stored_in, certain->stored_in, names_of(place.table.key, ", t."),
-          names_of(place.table.key, ", c."))))[0][0]);
+          "WITH d AS (DELETE FROM {} t USING {} c WHERE ({}) = ({}) RETURNING 1) SELECT count(*) FROM d",
+          place.doubtful.stored_in, certain->stored_in, comma_list(key, "t."),
+          comma_list(key, "c."))))[0][0]);
     }
     return {};
   }
 
-  Result<> take_all(Place& place, const std::string& rows) {
-    if (!place.name_now.empty() &&
-        !TRY(present_.run("SELECT 1 FROM " + place.name_now + " LIMIT 1")).empty()) {
+  Result<> take_all(FoundRows& place, std::string rows) {
+    const TableMatch& table = place.table;
+    if (table.now && !TRY(present_.run("SELECT 1 FROM " + table.target().name + " LIMIT 1")).empty()) {
       return fail(ErrorCode::kUnsupported,
                   "{} has no primary key that would tell which rows are lost; see docs/undo.md",
-                  place.table.name);
+                  table.then.name);
     }
-    return store(place, place.lost, rows);
+    for (const std::string& oid : std::views::keys(table.detached)) {
+      note_detached(table, oid);
+      rows += " AND t.tableoid <> " + oid;
+    }
+    place.searched = true;
+    TRY(store(place, &FoundRows::lost, rows));
+    return suspect_referrers(place, "(SELECT t.* FROM " + rows + ") p", false);
   }
 
   // The newest suspects come first, so few lists of keys are held at once.
   Result<> step() {
     Suspects& suspects = pending_.back();
-    Place& place = *suspects.place;
+    FoundRows& place = *suspects.place;
+    const TableShape& table = place.table.then;
     const std::optional<Link> link = suspects.link;
     const bool in_doubt = suspects.in_doubt;
     const std::string cursor = fmt::format("suspects{}", pending_.size());
     if (!std::exchange(suspects.has_cursor, true)) {
-      TRY(past_.run(fmt::format("DECLARE {} CURSOR FOR SELECT t.{}, {} FROM {}", cursor,
-                                names_of(place.table.key, ", t."), mark_of(place), suspects.from)));
+      TRY(past_.run(fmt::format("DECLARE {} CURSOR FOR SELECT {}, {} FROM {}", cursor,
+                                comma_list(table.key, "t."),
+                                RowMark::expression(table, versioned_.contains(&place)), suspects.from)));
     }
     TextRows keys = TRY(past_.run(fmt::format("FETCH {} FROM {}", kKeysAtOnce, cursor)));
     if (keys.size() < kKeysAtOnce) {
@@ -218,179 +263,193 @@ class LostRows {
       pending_.pop_back();
     }
     progress_.show("Copying lost rows", past_.bytes_copied(), 0);
+    if (keys.empty()) return {};
+    place.searched = true;
+    return sort_out(place, TRY(judge(place, std::move(keys))), link, in_doubt);
+  }
 
-    std::map<Fate, TextRows> by_fate = TRY(judge(place, std::move(keys)));
-    TextRows lost;
-    TextRows back;
-    const TextRows& replaced = by_fate[Fate::kReplaced];
-    const auto then = TRY(look_up(past_, place.table.name, place, replaced, kRowDigest));
-    for (const auto& [key, digest] : TRY(look_up(present_, place.name_now, place, replaced, kRowDigest)))
-      (digest == then.at(key) ? back : lost).push_back(key);
+  Result<> sort_out(FoundRows& place, ByFate by_fate, const std::optional<Link>& link, bool in_doubt) {
+    const bool clears = link && !link->key->cleared.empty();
+    if (link && !in_doubt) TRY(check_cleared_key(place, *link->key, by_fate[Fate::kGone]));
+    TextRows lost = by_fate[Fate::kReplaced];
+    append(lost, by_fate[Fate::kInAnotherFile]);
     TextRows doubtful;
     append(in_doubt ? doubtful : lost, by_fate[Fate::kGone]);
-    if (in_doubt || !link || !link->key->clears) append(doubtful, by_fate[Fate::kUpdatedOrReplaced]);
+    if (in_doubt || !clears) append(doubtful, by_fate[Fate::kUpdatedOrReplaced]);
     if (link && !in_doubt) {
       TextRows there;
       for (const Fate fate : {Fate::kUpdatedOrReplaced, Fate::kUpdated}) append(there, by_fate[fate]);
+      if (clears) append(there, by_fate[Fate::kInAnotherFile]);
       if (!there.empty() && std::ranges::count(place.broken_links, *link) == 0)
         place.broken_links.push_back(*link);
-      TRY(store_new(place, place.unlinked, there));
-    } else if (link && link->key->clears) {
+      TRY(store_new(place, &FoundRows::unlinked, there));
+    } else if (clears) {
       append(doubtful, by_fate[Fate::kUpdated]);
     }
 
-    doubtful = TRY(store_new(place, place.doubtful, doubtful));
+    doubtful = TRY(store_new(place, &FoundRows::doubtful, doubtful));
     for (const TextRow& key : by_fate[Fate::kAlike]) {
-      if (!place.table.referrers.empty() && (!link || place.alike.insert(key).second))
+      if (!place.table.then.referrers.empty() && (!link || alike_[&place].insert(key).second))
         doubtful.push_back(key);
     }
-    TRY(suspect_referrers(place, doubtful, true));
-    TextRows deleted = TRY(store_new(place, place.lost, lost));
-    append(deleted, TRY(store_new(place, place.back, back)));
-    return suspect_referrers(place, deleted, false);
+    if (!doubtful.empty()) TRY(suspect_referrers(place, in_past(place).rows("p", doubtful), true));
+    TextRows deleted = TRY(store_new(place, &FoundRows::lost, lost));
+    append(deleted, TRY(store_new(place, &FoundRows::back, by_fate[Fate::kBack])));
+    return deleted.empty() ? Result<>() : suspect_referrers(place, in_past(place).rows("p", deleted), false);
   }
 
-  static std::string_view mark_of(const Place& place) {
-    return place.emptied ? kRowDigest : "t.tideline_version";
+  Result<> check_cleared_key(const FoundRows& place, const TableShape::ForeignKey& link,
+                             const TextRows& gone) {
+    for (const auto& [column, value] : link.cleared) {
+      if (value == "NULL" || std::ranges::count(place.table.then.key, column) == 0) continue;
+      const auto moved = TRY(in_past(place).look_up(gone, fmt::format("t.{} <> {}", column, value)));
+      if (std::ranges::count(std::views::values(moved), "t") == 0) continue;
+      found_.differences.insert(
+          fmt::format("ON DELETE SET DEFAULT changes the primary key of {}, so its lost rows may be there "
+                      "under other keys.",
+                      place.table.then.name));
+    }
+    return {};
+  }
+
+  [[nodiscard]] KeyedTable in_past(const FoundRows& place) const {
+    return {past_, place.table.then, place.table.then.key};
   }
 
   // Each key is followed by its row's mark.
-  Result<std::map<Fate, TextRows>> judge(const Place& place, TextRows keys) {
-    const auto marks = TRY(look_up(present_, place.name_now, place, keys, mark_of(place)));
-    std::map<Fate, TextRows> by_fate;
+  Result<ByFate> judge(const FoundRows& place, TextRows keys) {
+    const TableMatch& table = place.table;
+    const KeyedTable today(present_, table.target(), table.comparable(table.then.key));
+    const bool versioned = versioned_.contains(&place);
+    std::map<TextRow, std::string> marks;
+    if (!today.key.empty()) marks = TRY(today.look_up(keys, RowMark::expression(table.target(), versioned)));
+    ByFate by_fate;
     for (TextRow& key : keys) {
-      const std::string then = std::move(key.back());
+      const RowMark then(table.then, key.back());
       key.pop_back();
-      const std::string& now = marks.at(key);
-      Fate fate = then == now ? Fate::kAlike : Fate::kReplaced;
-      if (!place.emptied) fate = fate_by_versions(then, now, past_is_held_);
-      by_fate[now.empty() ? Fate::kGone : fate].push_back(std::move(key));
+      if (table.detached.contains(then.holder)) {
+        note_detached(table, then.holder);
+        continue;
+      }
+      const RowMark now(table.target(), marks[key]);
+      Fate fate = Fate::kUpdatedOrReplaced;
+      if (now.holder.empty()) {
+        if (!table.now || !today.key.empty()) fate = Fate::kGone;
+      } else if (now.file != then.file) {
+        fate = Fate::kInAnotherFile;
+      } else if (versioned) {
+        fate = fate_by_versions(then.version, now.version, search_.past_is_held);
+      }
+      by_fate[fate].push_back(std::move(key));
     }
+    if (!today.key.empty()) TRY(set_equal_rows_apart(place, today, by_fate));
     return by_fate;
   }
 
-  // An expression of the row of each key. Empty where there is no row, or no table.
-  static Result<std::map<TextRow, std::string>> look_up(SqlConnection& session, const std::string& table,
-                                                        const Place& place, const TextRows& keys,
-                                                        std::string_view expression) {
-    const auto& key = place.table.key;
-    std::map<TextRow, std::string> found;
-    for (const TextRow& each : keys) found.try_emplace({each.begin(), each.begin() + std::ssize(key)});
-    if (table.empty() || keys.empty()) return found;
-    for (TextRow& row :
-         TRY(session.run(fmt::format("SELECT *, (SELECT {} FROM {} t WHERE {} LIMIT 1) FROM {}", expression,
-                                     table, has_listed_key("t", key), listed(keys, key.size()))))) {
-      std::string value = std::move(row.back());
-      row.pop_back();
-      found[row] = std::move(value);
+  Result<> set_equal_rows_apart(const FoundRows& place, const KeyedTable& today, ByFate& by_fate) {
+    TextRow old_names;
+    TextRow names;
+    for (const auto& [old_name, name] : place.table.names) {
+      if (place.table.converted.contains(old_name)) continue;
+      old_names.push_back(old_name);
+      names.push_back(name);
     }
-    return found;
-  }
-
-  static std::string rows_of(const PastTable& table, std::string_view alias, const TextRows& keys) {
-    return fmt::format("{} JOIN {} {} ON {}", listed(keys, table.key.size()), table.name, alias,
-                       has_listed_key(alias, table.key));
+    // The rows may differ in just those.
+    if (!place.table.converted.empty() &&
+        !(by_fate[Fate::kReplaced].empty() && by_fate[Fate::kInAnotherFile].empty()))
+      found_.differences.insert(place.table.differences.begin(), place.table.differences.end());
+    for (const Fate fate : {Fate::kReplaced, Fate::kInAnotherFile, Fate::kUpdatedOrReplaced}) {
+      const Fate if_equal = fate == Fate::kReplaced ? Fate::kBack : Fate::kAlike;
+      const TextRows keys = std::exchange(by_fate[fate], {});
+      const auto then = TRY(in_past(place).look_up(keys, digest_of(old_names)));
+      for (const auto& [key, digest] : TRY(today.look_up(keys, digest_of(names))))
+        by_fate[digest == then.at(key) ? if_equal : fate].push_back(key);
+    }
+    return {};
   }
 
   // Gives the keys that were new. A row can refer to several lost ones.
-  Result<TextRows> store_new(const Place& place, SalvagedTable& into, const TextRows& keys) {
-    TextRows fresh;
-    for (const auto& [key, stored] : TRY(look_up(present_, into.stored_in, place, keys, "1"))) {
-      if (stored.empty()) fresh.push_back(key);
+  Result<TextRows> store_new(FoundRows& place, Kind kind, const TextRows& keys) {
+    const TableShape& table = place.table.then;
+    std::set<TextRow> fresh(keys.begin(), keys.end());
+    for (const auto& [oid, other] : places_) {
+      // A row that is met both in its partition and in its table must go back only once.
+      const bool counts = &other == &place || (kind == &FoundRows::lost && table.family.contains(oid) &&
+                                               other.table.then.key == table.key);
+      if (!counts || (other.*kind).rows == 0) continue;
+      for (const auto& [key, stored] : TRY(stores_.at(&(other.*kind)).look_up(keys, "1"))) {
+        if (!stored.empty()) fresh.erase(key);
+      }
     }
-    if (!fresh.empty()) TRY(store(place, into, rows_of(place.table, "t", fresh)));
-    return fresh;
+    TextRows stored(fresh.begin(), fresh.end());
+    if (!stored.empty()) TRY(store(place, kind, in_past(place).rows("t", stored)));
+    return stored;
   }
 
-  Result<> store(const Place& place, SalvagedTable& into, const std::string& rows) {
-    if (into.stored_in.empty())
-      into.stored_in = TRY(create_like(
-          place.table, (&into == &place.lost ? "" : fmt::format("{}_", into.kind)) + place.table.flat_name));
+  Result<> store(FoundRows& place, Kind kind, const std::string& rows) {
+    SalvagedTable& into = place.*kind;
+    if (into.stored_in.empty()) {
+      const std::string prefix = kind == &FoundRows::lost ? "" : fmt::format("{}_", into.kind);
+      const TableShape created = TRY(create_like(place.table, prefix + place.table.then.flat_name));
+      stores_.try_emplace(&into, present_, created, created.key);
+      into.stored_in = created.name;
+    }
     into.rows += TRY(past_.copy("SELECT t.* FROM " + rows, present_, into.stored_in));
     return {};
   }
 
-  Result<std::string> create_like(const PastTable& table, const std::string& name) {
-    const std::string created =
-        schema_ + '.' + TRY(present_.run("SELECT quote_ident(" + sql_literal(name) + ')'))[0][0];
+  // Today's name of the column's old type, or text if that is gone or reads its values otherwise.
+  Result<std::string> type_to_store(const TableMatch& table, const TableShape::Column& column) {
+    if (!column.labels.empty() && table.converted.contains(column.name)) return "text";
+    return TRY(present_.run(fmt::format(
+        R"(SELECT coalesce((SELECT format_type(oid, {0}) FROM pg_type WHERE oid = {1} AND {2}),
+                           CASE WHEN to_regtype({3}) IS NULL THEN 'text' ELSE {3} END))",
+        column.modifier, column.type_oid, search_.same_history, sql_literal(column.type))))[0][0];
+  }
+
+  Result<TableShape> create_like(const TableMatch& table, const std::string& name) {
+    TableShape created{.columns = table.then.columns, .key = table.then.key};
+    created.name = schema_ + '.' + TRY(present_.run("SELECT quote_ident(" + sql_literal(name) + ')'))[0][0];
     TextRow parts;
-    for (const PastTable::Column& column : table.columns) {
-      const bool dropped =
-          TRY(present_.run("SELECT to_regtype(" + sql_literal(column.type) + ')'))[0][0].empty();
-      parts.push_back(column.name + ' ' + (dropped ? "text" : column.type));
+    for (TableShape::Column& column : created.columns) {
+      column.type = TRY(type_to_store(table, column));
+      parts.push_back(column.name + ' ' + column.type);
     }
-    if (!table.key.empty()) parts.push_back(fmt::format("PRIMARY KEY ({})", names_of(table.key)));
-    TRY(present_.run(fmt::format("CREATE TABLE {} ({})", created, fmt::join(parts, ", "))));
+    if (!created.key.empty()) parts.push_back(fmt::format("PRIMARY KEY ({})", comma_list(created.key)));
+    TRY(present_.run(fmt::format("CREATE TABLE {} ({})", created.name, comma_list(parts))));
     return created;
   }
 
-  Result<> suspect_referrers(const Place& parent, const TextRows& lost, bool in_doubt) {
-    if (lost.empty()) return {};
+  // `deleted` calls the parent's rows `p`.
+  Result<> suspect_referrers(const FoundRows& parent, const std::string& deleted, bool in_doubt) {
     const auto first_new = std::ssize(pending_);
-    for (const PastTable::Referrer& key : parent.table.referrers) {
-      Place& place = *TRY(place_of(key.table));
-      const std::string from =
-          fmt::format("{} JOIN {} t ON (t.{}) = (p.{})", rows_of(parent.table, "p", lost), place.table.name,
-                      fmt::join(key.columns, ", t."), fmt::join(key.referred, ", p."));
-      if (!place.table.key.empty()) {
+    for (const TableShape::ForeignKey& key : parent.table.then.referrers) {
+      FoundRows& place = *TRY(place_of(key.table));
+      const TableShape& table = place.table.then;
+      const std::string from = fmt::format("{} JOIN {} t ON ({}) = ({})", deleted, table.name,
+                                           comma_list(key.columns, "t."), comma_list(key.referred, "p."));
+      if (!table.key.empty()) {
         // A chain within one table comes last, or each of its links would leave the others waiting.
         pending_.insert(&place == &parent ? pending_.begin() + first_new : pending_.end(),
                         {&place, from, Link{&key, &parent}, in_doubt});
       } else {
-        TRY(note_keyless(place, from));
+        TRY(note_keyless(table.name, from));
       }
     }
     return {};
-  }
-
-  void list_parents_first(Place& place, std::vector<SalvagedTable>& tables) {
-    if (std::exchange(place.listed, true)) return;
-    for (const PastTable::Referrer& referrer : place.table.referrers) {
-      if (places_.contains(referrer.table)) list_parents_first(places_.at(referrer.table), tables);
-    }
-    if (place.lost.rows == 0) return;
-    std::vector<PastTable::Column> columns = place.table.columns;
-    std::erase_if(columns, [](const PastTable::Column& column) { return column.generated; });
-    place.lost.put_back = fmt::format("INSERT INTO {0} ({1}) OVERRIDING SYSTEM VALUE SELECT {1} FROM {2};",
-                                      place.name_now.empty() ? place.table.name : place.name_now,
-                                      names_of(columns), place.lost.stored_in);
-    tables.insert(tables.begin(), place.lost);
-  }
-
-  // A link that has since been given another value keeps it.
-  static SalvagedTable with_updates(const Place& place) {
-    TextRow updates;
-    for (const auto& [key, parent] : place.broken_links) {
-      TextRow assignments;
-      TextRow still_cleared;
-      for (std::size_t part = 0; part < key->columns.size(); ++part) {
-        assignments.push_back(fmt::format("{0} = u.{0}", key->columns[part]));
-        still_cleared.push_back(
-            fmt::format("t.{} IS NOT DISTINCT FROM {}", key->columns[part], key->cleared[part]));
-      }
-      TextRow deleted;
-      for (const SalvagedTable* rows : {&parent->lost, &parent->back}) {
-        if (rows->rows > 0) deleted.push_back("TABLE " + rows->stored_in);
-      }
-      updates.push_back(fmt::format(
-          "UPDATE {} t SET {} FROM {} u JOIN ({}) p ON (u.{}) = (p.{}) WHERE (t.{}) = (u.{}) AND ({});",
-          place.name_now, fmt::join(assignments, ", "), place.unlinked.stored_in,
-          fmt::join(deleted, " UNION ALL "), fmt::join(key->columns, ", u."),
-          fmt::join(key->referred, ", p."), names_of(place.table.key, ", t."),
-          names_of(place.table.key, ", u."), fmt::join(still_cleared, " OR ")));
-    }
-    SalvagedTable table = place.unlinked;
-    table.put_back = fmt::format("{}", fmt::join(updates, " "));
-    return table;
   }
 
   SqlConnection& past_;
   SqlConnection& present_;
   const std::string schema_;
-  const bool past_is_held_;
-  std::map<std::string, Place> places_;  // By OID.
+  const LossSearch& search_;
+  Findings places_;
+  std::set<const FoundRows*> versioned_;
+  std::map<const FoundRows*, std::set<TextRow>>
+      alike_;  // Those that a link has led to, as links may form a ring.
+  std::map<const SalvagedTable*, KeyedTable> stores_;
   std::vector<Suspects> pending_;
-  std::set<std::string> keyless_;
+  Salvage found_;
   ProgressLine progress_;
 };
 
@@ -401,7 +460,7 @@ Result<Salvage> copy_lost_rows(SqlConnection& past, SqlConnection& present, cons
   if (oid.empty()) return fail(ErrorCode::kNotFound, "there was no table {} at that moment", search.table);
   const std::string schema = TRY(present.run("SELECT quote_ident(" + sql_literal(search.schema) + ')'))[0][0];
   TRY(present.run("CREATE SCHEMA " + schema));
-  return LostRows(past, present, schema, search.past_is_held).search(oid, search.condition);
+  return LostRows(past, present, schema, search).search(oid);
 }
 
 }  // namespace tideline::cli

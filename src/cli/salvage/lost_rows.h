@@ -1,6 +1,8 @@
 // Finds the rows that one session sees and another lacks, and copies them into a new schema of the second.
 #pragma once
 
+#include <set>
+
 #include "cli/salvage/sql_connection.h"
 
 namespace tideline::cli {
@@ -9,8 +11,9 @@ struct LossSearch {
   std::string table;      // As in SQL.
   std::string condition;  // On its rows of the past. May be empty.
   std::string schema;     // To create.
-  bool past_is_held =
-      false;  // By the present's node, where no row deleted since has then left without trace.
+  // By the present's node, where no row deleted since has then left without trace.
+  bool past_is_held = false;
+  bool same_history = true;  // Else the past may be one that a rollback gave up.
 };
 
 struct SalvagedTable {
@@ -31,6 +34,9 @@ struct SalvagedTable {
 struct Salvage {
   std::vector<SalvagedTable> tables;  // In the order in which to put them back.
   std::vector<std::string> keyless;   // Tables that referred to lost rows, and could not be searched.
+  // These two are sentences: why the statements may not bring everything back, and why they may do harm.
+  std::set<std::string> doubts;
+  std::set<std::string> differences;
 };
 
 // A row is lost if its primary key is gone, or if another row has taken that key.

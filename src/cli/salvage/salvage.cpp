@@ -52,6 +52,8 @@ Result<std::optional<SqlConnection>> open_past(const std::string& primary, const
   return std::nullopt;
 }
 
+bool is_sure(const Salvage& found) { return found.doubts.empty() && found.differences.empty(); }
+
 void print_for_programs(const Salvage& found, bool from_copy) {
   Json tables = Json::array();
   for (const SalvagedTable& table : found.tables) {
@@ -60,24 +62,33 @@ void print_for_programs(const Salvage& found, bool from_copy) {
                       {"rows", table.rows},
                       {"keys_in_use", table.keys_in_use},
                       {"kind", table.kind},
-                      {"put_back", table.put_back}});
+                      {"put_back", found.differences.empty() ? table.put_back : ""}});
   }
   print_json({{"source", from_copy ? "repository" : "history"},
               {"tables", tables},
-              {"not_searched", found.keyless}});
+              {"not_searched", found.keyless},
+              {"doubts", found.doubts},
+              {"differences", found.differences}});
 }
 
 void print_tables(const Salvage& found) {
-  if (found.tables.empty()) return fmt::print("No row of that moment is missing, so nothing was created.\n");
+  if (found.tables.empty()) {
+    if (is_sure(found)) fmt::print("No row of that moment is missing, so nothing was created.\n");
+    return;
+  }
+  const std::string_view margin = found.differences.empty() ? "  " : "  -- ";
   Table listing({"TABLE", "ROWS", "THAT ARE", "STORED IN"});
   std::string statements;
   for (const SalvagedTable& table : found.tables) {
     listing.add({printable(table.name), std::to_string(table.rows), std::string(table.kind),
                  printable(table.stored_in)});
-    if (!table.put_back.empty()) statements += fmt::format("  {}\n", printable(table.put_back));
+    if (!table.put_back.empty()) statements += fmt::format("{}{}\n", margin, printable(table.put_back));
   }
   fmt::print("{}", listing.to_string());
   if (statements.empty()) return;
+  if (!found.differences.empty())
+    return fmt::print("\nThese statements are only a draft. Adapt them to the differences below:\n\n{}",
+                      statements);
   fmt::print(
       "\nLook them over. Then put them back, which fires the tables' triggers:\n\n  BEGIN;\n{}  COMMIT;\n",
       statements);
@@ -86,19 +97,15 @@ void print_tables(const Salvage& found) {
 void print_for_people(const Salvage& found) {
   print_tables(found);
   for (const SalvagedTable& table : found.tables) {
-    if (table.kind == SalvagedTable::kDoubtful) {
-      fmt::print("\n! The rows of {} may be lost too, and no statement puts them back; see docs/undo.md.\n",
-                 printable(table.stored_in));
-    }
     if (table.keys_in_use == 0) continue;
     fmt::print(
         "\n! In {}, {} of the lost keys now have other contents. "
         "Its INSERT fails until you settle those; see docs/undo.md.\n",
         printable(table.name), table.keys_in_use);
   }
-  for (const std::string& table : found.keyless)
-    fmt::print("\n! {} may have lost rows too, but has no primary key, and was not searched.\n",
-               printable(table));
+  for (const auto* sentences : {&found.differences, &found.doubts}) {
+    for (const std::string& sentence : *sentences) fmt::print("\n! {}\n", printable(sentence));
+  }
 }
 
 Result<> salvage(const SalvageFlags& flags) {
@@ -121,10 +128,14 @@ Result<> salvage(const SalvageFlags& flags) {
   TRY(present.run("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE; SET tideline.confirm = 'commit'"));
   LossSearch search = flags.search;
   search.past_is_held = !copy;
+  search.same_history = flags.target.backup.empty() && flags.target.timeline.empty();
   const Salvage found = TRY(copy_lost_rows(*past, present, search));
   TRY(present.run(found.tables.empty() ? "ROLLBACK" : "COMMIT"));
   flags.json ? print_for_programs(found, copy.has_value()) : print_for_people(found);
-  return {};
+  if (is_sure(found)) return {};
+  return fail(ErrorCode::kConflict, "{}, but the result is not certain; see docs/undo.md. {}",
+              found.tables.empty() ? "no lost row was found" : "the rows are stored in the schema " + schema,
+              printable(*(found.differences.empty() ? found.doubts : found.differences).begin()));
 }
 
 }  // namespace

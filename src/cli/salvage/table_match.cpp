@@ -1,0 +1,109 @@
+#include "cli/salvage/table_match.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tideline::cli {
+namespace {
+
+using Column = TableShape::Column;
+
+// The OID and name of the table that an expression gives. Empty if there is none.
+Result<TextRow> find_table(SqlConnection& session, const std::string& oid) {
+  const TextRows found = TRY(session.run(
+      fmt::format("SELECT oid, oid::regclass FROM pg_class WHERE oid = {} AND relkind IN ('r', 'p')", oid)));
+  return found.empty() ? TextRow() : found[0];
+}
+
+bool is_integer(const Column& column) {
+  return column.type == "smallint" || column.type == "integer" || column.type == "bigint";
+}
+
+void match_columns(TableMatch& match, bool by_number) {
+  const TableShape& now = match.target();
+  const auto differ = [&](const Column& column, const std::string& how) {
+    match.differences.push_back(fmt::format("The column {} of {} {}.", column.name, now.name, how));
+  };
+  const auto identity = by_number ? &Column::number : &Column::name;
+  // Only a rewrite converts values.
+  const bool keeps_values = by_number && match.files_gone() == 0;
+  for (const Column& old : match.then.columns) {
+    const Column* const column = now.find(identity, old.*identity);
+    if (column == nullptr) {
+      if (!by_number) {
+        differ(old, "is missing from the table that has that name today");
+      } else if (now.find(&Column::name, old.name) != nullptr) {
+        differ(old, "was dropped, and another has its name");
+      }
+      continue;
+    }
+    match.names[old.name] = column->name;
+    const bool same_type = by_number ? column->type_oid == old.type_oid && column->modifier == old.modifier
+                                     : column->type == old.type;
+    if (!same_type && !keeps_values) {
+      differ(*column,
+             fmt::format("was {} and is {}, so its values may have been converted", old.type, column->type));
+      if (!is_integer(old) || !is_integer(*column)) match.converted.insert(old.name);
+    } else if (column->type_oid == old.type_oid && !std::ranges::includes(column->labels, old.labels)) {
+      differ(*column, "has a type whose labels were renamed");
+      match.converted.insert(old.name);
+    }
+  }
+  for (const Column& column : now.columns) {
+    if (column.needs_value && match.then.find(identity, column.*identity) == nullptr)
+      differ(column, "is new, and needs a value");
+  }
+}
+
+}  // namespace
+
+Result<TableMatch> TableMatch::read(SqlConnection& past, SqlConnection& present, const std::string& oid,
+                                    bool same_history) {
+  TableMatch match{TRY(TableShape::read(past, oid))};
+  const std::string& name = match.then.name;
+  const TextRow itself = TRY(find_table(present, oid));
+  const TextRow named = TRY(find_table(present, "to_regclass(" + sql_literal(name) + ")::oid"));
+  const bool by_number = same_history && !itself.empty();
+  if (const TextRow& found = by_number || named.empty() ? itself : named; !found.empty())
+    match.now = TRY(TableShape::read(present, found[0]));
+  const TableShape& target = match.target();
+
+  match.has_namesake = !itself.empty() && !named.empty() && itself != named;
+  if (match.has_namesake) {
+    match.differences.push_back(fmt::format(
+        "The table {} is now {}, and another has its name. Its rows may belong in either.", name, itself[1]));
+  } else if (!same_history && !itself.empty()) {
+    const auto is_in_place = [&](const Column& old) {
+      return target.find(&Column::name, old.name) == target.find(&Column::number, old.number);
+    };
+    if (named.empty() || !std::ranges::all_of(match.then.columns, is_in_place)) {
+      match.differences.push_back(
+          fmt::format("The names in {} differ from today's, and it may be of another history.", name));
+    }
+  }
+  for (const std::string& holder : std::views::keys(match.then.files)) {
+    if (holder == oid || (match.now && target.files.contains(holder))) continue;
+    if (const TextRow left = TRY(find_table(present, holder)); !left.empty())
+      match.detached[holder] = left[1];
+  }
+  match_columns(match, by_number);
+  return match;
+}
+
+TextRow TableMatch::comparable(const TextRow& columns) const {
+  TextRow today;
+  for (const std::string& column : columns) {
+    if (!now || !names.contains(column) || converted.contains(column)) return {};
+    today.push_back(names.at(column));
+  }
+  return today;
+}
+
+std::size_t TableMatch::files_gone() const {
+  return std::ranges::count_if(then.files, [&](const auto& file) {
+    return !detached.contains(file.first) &&
+           !(now && now->files.contains(file.first) && now->files.at(file.first) == file.second);
+  });
+}
+
+}  // namespace tideline::cli

@@ -1,0 +1,32 @@
+// What a table of the past has become. Tables, partitions and columns are followed by number, not by name.
+#pragma once
+
+#include <optional>
+
+#include "cli/salvage/table_shape.h"
+
+namespace tideline::cli {
+
+struct TableMatch {
+  // Unless `same_history`, the past may lie in a history that was given up, whose numbers were given anew.
+  static Result<TableMatch> read(SqlConnection& past, SqlConnection& present, const std::string& oid,
+                                 bool same_history);
+
+  // Where its rows go back. A dropped table is to be made again as it was.
+  [[nodiscard]] const TableShape& target() const { return now ? *now : then; }
+  // Today's names of these columns. Empty unless each is left, with values that compare with its old ones.
+  [[nodiscard]] TextRow comparable(const TextRow& columns) const;
+  // Of its files, those that a TRUNCATE, a DROP or a rewrite has ended.
+  [[nodiscard]] std::size_t files_gone() const;
+  bool operator==(const TableMatch&) const = default;
+
+  TableShape then;
+  std::optional<TableShape> now;                // Itself, or if it was dropped, the one made in its place.
+  std::map<std::string, std::string> names;     // Today's, of each column that is left.
+  std::set<std::string> converted;              // Columns whose old values may not even fit their type.
+  std::map<std::string, std::string> detached;  // Today's names of former partitions, by OID.
+  bool has_namesake = false;                    // It was renamed, and another table has its name.
+  TextRow differences;                          // Why its old rows may not fit it as they are.
+};
+
+}  // namespace tideline::cli

@@ -1,0 +1,119 @@
+#include "cli/salvage/table_shape.h"
+
+#include <algorithm>
+
+namespace tideline::cli {
+namespace {
+
+// Of the column `a`, whose type is `y`.
+constexpr std::string_view kDefault = R"(coalesce((SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
+    WHERE adrelid = a.attrelid AND adnum = a.attnum), y.typdefault, 'NULL'))";
+
+Result<TextRow> first_column(SqlConnection& session, const std::string& query) {
+  TextRow values;
+  for (TextRow& row : TRY(session.run(query))) values.push_back(std::move(row[0]));
+  return values;
+}
+
+Result<std::vector<TableShape::Column>> read_columns(SqlConnection& session, const std::string& oid) {
+  std::vector<TableShape::Column> columns;
+  const TextRows rows = TRY(session.run(fmt::format(
+      R"(SELECT quote_ident(attname), attnum, format_type(atttypid, atttypmod), atttypid, atttypmod, {},
+           attgenerated, (attnotnull OR typnotnull) AND attidentity = '', typelem, typbasetype
+         FROM pg_attribute a JOIN pg_type y ON y.oid = atttypid
+         WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped ORDER BY attnum)",
+      kDefault, oid)));
+  const TextRows labels = TRY(session.run("SELECT enumtypid, oid, enumlabel FROM pg_enum"));
+  for (const TextRow& row : rows) {
+    columns.push_back({row[0],
+                       row[1],
+                       row[2],
+                       row[3],
+                       row[4],
+                       row[5],
+                       {},
+                       !row[6].empty(),
+                       row[7] == "t" && row[5] == "NULL"});
+    for (const TextRow& label : labels) {
+      if (label[0] == row[3] || label[0] == row[8] || label[0] == row[9])
+        columns.back().labels.insert(label[1] + ' ' + label[2]);
+    }
+  }
+  return columns;
+}
+
+// Those whose `end`, a column of pg_constraint, is one of these tables.
+Result<std::vector<TableShape::ForeignKey>> read_foreign_keys(SqlConnection& session, std::string_view end,
+                                                              const TextRow& tables) {
+  const TextRows parts = TRY(session.run(fmt::format(
+      R"(SELECT place, conrelid, confrelid, quote_ident(a.attname), quote_ident(referred.attname),
+           CASE WHEN confdelsetcols IS NULL OR a.attnum = ANY (confdelsetcols)
+             THEN CASE confdeltype WHEN 'n' THEN 'NULL' WHEN 'd' THEN {} END END
+         FROM pg_constraint c CROSS JOIN generate_series(1, 32) AS place
+         JOIN pg_attribute a ON a.attrelid = conrelid AND a.attnum = conkey[place]
+         JOIN pg_type y ON y.oid = a.atttypid
+         JOIN pg_attribute referred ON referred.attrelid = confrelid AND referred.attnum = confkey[place]
+         WHERE contype = 'f' AND conparentid = 0 AND {} IN ({})
+         ORDER BY c.oid, place)",
+      kDefault, end, comma_list(tables))));
+  std::vector<TableShape::ForeignKey> keys;
+  for (const TextRow& part : parts) {
+    if (part[0] == "1") keys.push_back({.table = part[1], .parent = part[2]});
+    keys.back().columns.push_back(part[3]);
+    keys.back().referred.push_back(part[4]);
+    if (!part[5].empty()) keys.back().cleared[part[3]] = part[5];
+  }
+  return keys;
+}
+
+// A table with its partitions, or with those whose partition it is, at all levels.
+Result<TextRow> kin_of(SqlConnection& session, const std::string& oid, std::string_view wanted,
+                       std::string_view known) {
+  TextRow all;
+  for (TextRow level{oid}; !level.empty();) {
+    all.insert(all.end(), level.begin(), level.end());
+    level = TRY(first_column(session, fmt::format("SELECT {} FROM pg_inherits WHERE {} IN ({})", wanted,
+                                                  known, comma_list(level))));
+  }
+  return all;
+}
+
+}  // namespace
+
+std::string comma_list(const TextRow& names, std::string_view prefix) {
+  std::string list;
+  for (const std::string& name : names) list += fmt::format("{}{}{}", list.empty() ? "" : ", ", prefix, name);
+  return list;
+}
+
+const TableShape::Column* TableShape::find(std::string Column::* field, const std::string& value) const {
+  const auto found = std::ranges::find(columns, value, field);
+  return found == columns.end() ? nullptr : &*found;
+}
+
+Result<TableShape> TableShape::read(SqlConnection& session, const std::string& oid) {
+  const TextRows names = TRY(session.run(fmt::format(
+      R"(SELECT c.oid::regclass, CASE nspname WHEN 'public' THEN '' ELSE nspname || '_' END || relname, relkind
+         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+         WHERE c.oid = {} AND relkind IN ('r', 'p'))",
+      oid)));
+  if (names.empty()) return fail(ErrorCode::kInvalid, "that is not a table");
+  TableShape table{oid, names[0][0], names[0][1], names[0][2] == "p"};
+  table.columns = TRY(read_columns(session, oid));
+  table.key = TRY(first_column(session, fmt::format(
+                                            R"(SELECT quote_ident(attname)
+         FROM pg_attribute JOIN pg_constraint ON conrelid = attrelid AND attnum = ANY (conkey)
+         WHERE attrelid = {} AND contype = 'p' ORDER BY array_position(conkey, attnum))",
+                                            oid)));
+  TextRow family = TRY(kin_of(session, oid, "inhrelid", "inhparent"));
+  for (const TextRow& row : TRY(session.run(fmt::format(
+           "SELECT oid, relfilenode FROM pg_class WHERE relkind = 'r' AND oid IN ({})", comma_list(family)))))
+    table.files[row[0]] = row[1];
+  std::ranges::move(TRY(kin_of(session, oid, "inhparent", "inhrelid")), std::back_inserter(family));
+  table.family = {family.begin(), family.end()};
+  table.links = TRY(read_foreign_keys(session, "conrelid", family));
+  table.referrers = TRY(read_foreign_keys(session, "confrelid", family));
+  return table;
+}
+
+}  // namespace tideline::cli

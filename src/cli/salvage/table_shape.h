@@ -1,0 +1,53 @@
+// A table as one session's catalog describes it. Every name is quoted for SQL.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cli/salvage/sql_connection.h"
+
+namespace tideline::cli {
+
+struct TableShape {
+  struct Column {
+    std::string name;
+    std::string number;  // It outlasts a rename.
+    std::string type;
+    std::string type_oid;
+    std::string modifier;
+    std::string default_value;     // Its own or its domain's, or else NULL.
+    std::set<std::string> labels;  // Of an enum, each with its OID.
+    bool generated = false;
+    bool needs_value = false;  // An INSERT cannot leave it out.
+    bool operator==(const Column&) const = default;
+  };
+  struct ForeignKey {
+    std::string table;  // These two are OIDs.
+    std::string parent;
+    TextRow columns;
+    TextRow referred;
+    // What deleting the referred row leaves in columns. If none, that deletes this row too, or is refused.
+    std::map<std::string, std::string> cleared;
+    bool operator==(const ForeignKey&) const = default;
+  };
+
+  static Result<TableShape> read(SqlConnection& session, const std::string& oid);
+  [[nodiscard]] const Column* find(std::string Column::* field, const std::string& value) const;
+  bool operator==(const TableShape&) const = default;
+
+  std::string oid;
+  std::string name;       // With its schema.
+  std::string flat_name;  // Not quoted. With its schema, unless that is public.
+  bool partitioned = false;
+  std::vector<Column> columns;
+  TextRow key;                               // The primary one, if any.
+  std::vector<ForeignKey> links;             // From its rows,
+  std::vector<ForeignKey> referrers;         // and to them.
+  std::set<std::string> family;              // The OIDs of all that share rows with it, by partitioning.
+  std::map<std::string, std::string> files;  // By the OID of each table that holds its rows.
+};
+
+// Such as "t.a, t.b" for the prefix "t.".
+[[nodiscard]] std::string comma_list(const TextRow& names, std::string_view prefix = {});
+
+}  // namespace tideline::cli
