@@ -6,8 +6,10 @@
 #include "base/crypto.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/partition_names.h"
 #include "cli/restore.h"
 #include "cli/shard_link.h"
+#include "cli/status.h"
 #include "repo/restore/abandoned.h"
 #include "repo/restore/commit_list.h"
 #include "sql/catalog/store.h"
@@ -54,7 +56,10 @@ class Describer {
     const Survey survey = link->survey();
     const auto node = std::ranges::find_if(survey.nodes, &NodeView::serves);
     if (node == survey.nodes.end()) return;
-    member_ = (survey.primary() != nullptr ? *survey.primary() : *node).member;
+    const NodeView& asked = survey.primary() != nullptr ? *survey.primary() : *node;
+    member_ = asked.member;
+    if (!sought_.empty() && !sought_.starts_with('#'))
+      learn_partitions(conninfo(link->config(), {&asked, 1}));
     link_ = *std::move(link);
   }
 
@@ -115,6 +120,10 @@ class Describer {
       for (const std::string& schema : schemas) renamed_.insert(fmt::format("{}.{}", schema, table));
     }
     if (!frees_name) return {};
+    // A table's partitions are dropped with it.
+    for (const Write& write : all_of(summary)) {
+      if (write.operation == Operation::kDropTree && !write.key.empty()) renamed_.insert(unquoted(write.key));
+    }
     for (const std::optional<std::string>& name : TRY(redefined_by(summary))) {
       if (name) renamed_.insert(unquoted(*name));
     }
@@ -128,14 +137,22 @@ class Describer {
       if (write.operation == Operation::kCreateTree ||
           (write.operation == Operation::kDropTree && write.key.empty()))
         continue;
-      match = std::max(match, match_of(TRY(table_of(write))));
+      match = std::max(match, match_of_holder(TRY(table_of(write))));
     }
-    for (const auto& name : TRY(redefined_by(summary))) match = std::max(match, match_of(name));
+    for (const auto& name : TRY(redefined_by(summary))) match = std::max(match, match_of_holder(name));
     return match;
   }
 
  private:
   static constexpr std::string_view kDefaultSchema = "public.";
+
+  void learn_partitions(const std::string& node) {
+    Result<PartitionNames> read = PartitionNames::read(node, sought_);
+    if (!read)
+      note(fmt::format("Any table may be a partition of that one, since SQL failed: {}",
+                       printable(read.error().message)));
+    partitions_ = std::move(read).value_or(PartitionNames{.partitioned = true});
+  }
 
   static std::vector<Write> all_of(const CommitSummary& summary) {
     std::vector<Write> all = summary.writes;
@@ -179,6 +196,14 @@ class Describer {
     if (lost_track_) return unknown;
     // A drop records no schema.
     return sought_.ends_with('.' + name) || renamed_.contains(name) ? Match::kPerhaps : Match::kNo;
+  }
+
+  // The same for a table that may be a partition. Names in brackets, as of the catalog, are no tables'.
+  [[nodiscard]] Match match_of_holder(const std::optional<std::string>& described) const {
+    const std::string name = unquoted(described.value_or(""));
+    if (partitions_.partitions.contains(name)) return Match::kYes;
+    const bool perhaps = !name.empty() && !name.starts_with('(') && partitions_.may_have_held(name);
+    return std::max(match_of(described), perhaps ? Match::kPerhaps : Match::kNo);
   }
 
   [[nodiscard]] bool frees_sought_name(const CommitSummary& summary) const {
@@ -227,6 +252,7 @@ class Describer {
   const std::string sought_schema_;
   std::optional<ShardLink> link_;
   Member member_;
+  PartitionNames partitions_;
   std::map<std::uint32_t, std::optional<std::string>> tables_;
   std::map<Bytes, std::optional<std::string>> definitions_;
   // For each name that was freed, those that the same commit claimed.
@@ -310,11 +336,17 @@ void print_commits(const Json& commits, std::uint64_t limit) {
 }
 
 // What the search could not see.
-Result<> note_limits(repo::Repository& repository, repo::LogSearch& log, const LogFlags& flags, bool none) {
+Result<> note_limits(repo::Repository& repository, repo::LogSearch& log, const LogFlags& flags,
+                     std::size_t listed) {
+  const bool none = listed == 0;
   if (none && !flags.table.empty())
     note("A table is named as SCHEMA.NAME, without quotes, unless it is in `public`.");
+  const Lsn expired = TRY(log.archive().expired_before());
+  if (listed < flags.limit && flags.from.value_or(Lsn()) < expired &&
+      (!flags.since || TRY(log.shortly_before(*flags.since)) <= expired))
+    note(fmt::format("Log before {} has expired, but for what kept backups need.", expired));
   if (none) {
-    const auto first = TRY(log.archive().at_or_after(Lsn()));
+    const auto first = TRY(log.archive().at_or_after(expired));
     note(fmt::format("The archive reaches from {} to {}, whose last time is {}.",
                      first ? first->start : Lsn(), log.end(),
                      format_time(TRY(log.archive().time_before(log.end())))));
@@ -404,7 +436,7 @@ Result<> list_log(const LogFlags& flags) {
         "every rename. If another table had this name then, search for its present name too.",
         hides_renames));
   }
-  TRY(note_limits(*repository, log, flags, commits.empty()));
+  TRY(note_limits(*repository, log, flags, commits.size()));
   if (gaps.empty()) return {};
   return fail(ErrorCode::kCorrupt, "commits may be missing from this list, since {}",
               gaps.front().describe());
