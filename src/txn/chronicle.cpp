@@ -8,6 +8,7 @@ namespace {
 
 constexpr ByteView kStretches = "s";
 constexpr ByteView kCommits = "c";
+constexpr ByteView kUnclear = "u";
 constexpr std::size_t kPieceBytes = 1960;  // Four fill a leaf.
 
 Bytes numbered(ByteView prefix, std::uint64_t number) {
@@ -65,6 +66,16 @@ Result<std::vector<Lsn>> Chronicle::points_named(std::string_view name) const {
   return points;
 }
 
+Result<bool> Chronicle::is_unclear(WallTime time) const {
+  bool unclear = false;
+  TRY(each_entry(kUnclear, key_of(kUnclear, Lsn::max()), [&](ByteView, ByteView value) {
+    const auto times = Decoder(value).get<UnclearTimes>();
+    unclear = times.from <= time && time <= times.until;
+    return !unclear;
+  }));
+  return unclear;
+}
+
 Result<> Chronicle::put_entry(Space& space, ByteView key, ByteView value) const {
   const Tree tree(cache_, kChronicleTree);
   const std::size_t bytes = entry_bytes(key.size(), value.size());
@@ -106,9 +117,15 @@ Result<> Chronicle::put_point(Space& space, std::string_view name, Lsn position)
   return put_entry(space, key_of(prefix_of_points(name), position), bytes_of(position));
 }
 
+Result<> Chronicle::put_unclear(Space& space, const Stretch& open, const UnclearTimes& times) const {
+  const auto from = static_cast<std::uint64_t>(times.from.time_since_epoch().count());
+  return put_entry(space, numbered(key_of(kUnclear, open.start), from), bytes_of(times));
+}
+
 Result<> Chronicle::forget(Space& space, Lsn from, Lsn until) const {
   RowRemover remover(space);
-  for (const ByteView kind : {kCommits, kStretches}) {
+  for (const ByteView kind : {kCommits, kStretches, kUnclear}) {
+    if (kind == kUnclear && from != Lsn()) continue;  // They bear on the earlier stretches too.
     std::vector<Bytes> keys;
     TRY(each_entry(key_of(kind, from), key_of(kind, until), [&](ByteView key, ByteView) {
       keys.emplace_back(key);

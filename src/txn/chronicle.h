@@ -3,6 +3,7 @@
 //   's' start         Stretch
 //   'c' start, offset a piece of the list of that stretch's commits
 //   'n' name, 0, end  a restore point
+//   'u' start, from   UnclearTimes, noted while that stretch was open
 #pragma once
 
 #include <functional>
@@ -45,6 +46,12 @@ struct ListedCommit {
   bool changes_catalog = false;
 };
 
+// Times that the commits' own do not place: the clock passed them twice, or their commits were given up.
+struct UnclearTimes {
+  WallTime from;
+  WallTime until;
+};
+
 // A handle that holds nothing. Any node may read; one task of the primary writes.
 class Chronicle {
  public:
@@ -55,11 +62,13 @@ class Chronicle {
   // Empty once the stretch is being forgotten.
   [[nodiscard]] Result<std::vector<ListedCommit>> commits_of(const Stretch& stretch) const;
   [[nodiscard]] Result<std::vector<Lsn>> points_named(std::string_view name) const;
+  [[nodiscard]] Result<bool> is_unclear(WallTime time) const;
 
   [[nodiscard]] Result<> put(Space& space, const Stretch& stretch) const;
   [[nodiscard]] Result<> put_commits(Space& space, const Stretch& stretch,
                                      std::span<const ListedCommit> commits) const;
   [[nodiscard]] Result<> put_point(Space& space, std::string_view name, Lsn position) const;
+  [[nodiscard]] Result<> put_unclear(Space& space, const Stretch& open, const UnclearTimes& times) const;
   // The stretches that start in this range, with their commits.
   [[nodiscard]] Result<> forget(Space& space, Lsn from, Lsn until) const;
 

@@ -16,6 +16,7 @@ constexpr Duration kRoundInterval = 500ms;
 constexpr std::uint64_t kRoundBytes = 16 * kMiB;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kWarningInterval = 30s;
+constexpr Duration kLeastClockStep = 100ms;
 // Whoever reads the open stretch reads the log from its base.
 constexpr std::uint64_t kLongestWithoutCommits = 256 * kKiB;
 
@@ -37,8 +38,14 @@ Result<ListedCommit> commit_in(const Record& record) {
 
 }  // namespace
 
+void set_last_cut(Database& database, Lsn position) { database.parts().last_cut = position; }
+
 HistoryWindow::HistoryWindow(Database::Parts& database, Primary& primary)
-    : database_(database), primary_(primary), chronicle_(database.cache) {
+    : database_(database),
+      primary_(primary),
+      chronicle_(database.cache),
+      began_from_(database.cache.applied()) {
+  if (!is_off()) unlisted_log_ = database.cache.log().retention().hold_all("history window");
   if (!database.options.background_clean_up) return;
   bool has_work = !is_off();
   if (!has_work) (void)chronicle_.each_stretch([&](const Stretch&) { return std::exchange(has_work, true); });
@@ -50,7 +57,9 @@ bool HistoryWindow::is_off() const { return database_.options.history_window == 
 
 void HistoryWindow::run_in_background(const std::stop_token& stop) {
   for (Instant next_round, next_warning; sleep_for(kPollInterval, stop);) {
-    if (now() < next_round && database_.cache.applied() < read_to_.load() + kRoundBytes) continue;
+    const bool clock_stepped = !has_noted_unclear_times() && follows_predecessor_;
+    if (!clock_stepped && now() < next_round && database_.cache.applied() < read_to_.load() + kRoundBytes)
+      continue;
     next_round = now() + kRoundInterval;
     const Result<> ran = run_round();
     if (ran ? is_off() : ran.error().code == ErrorCode::kStopped) return;
@@ -83,6 +92,8 @@ Result<> HistoryWindow::run_round() {
   if (is_off()) return chronicle_.forget(*primary_.space, Lsn(), Lsn::max());
   Result<> listed = list_new_commits();
   if (!listed) open_.reset();
+  // A round may fail for want of the room that this log takes.
+  unlisted_log_.move_to(open_ ? open_->base : database_.cache.applied());
   TRY(forget_old_stretches());
   return listed;
 }
@@ -104,17 +115,72 @@ Result<> HistoryWindow::list_new_commits() {
     read_to_ = last.base;
     if (last.open()) open_ = last;
   }
-  const Snapshot::View present = primary_.view(database_.cache);
   if (open_) {
     const Stretch open = *open_;
+    if (!follows_predecessor_) TRY(follow_predecessor(open));
+    follows_predecessor_ = true;
+    TRY(store_clock_steps(open));
     if (read_to_.load() >= log.start() && open.base >= primary_.cleaning_to.load())
-      return extend(open, present);
+      return extend(open, primary_.view(database_.cache));
     TRY(chronicle_.forget(space, open.start, Lsn::max()));
   }
+  follows_predecessor_ = true;
+  const Snapshot::View present = primary_.view(database_.cache);
   const Stretch first = open_stretch(present.position, wall_now(), present);
   read_to_ = whole_from_ = first.start;
   open_ = first;
   return chronicle_.put(space, first);
+}
+
+// The task may be held up anywhere. So the time that has passed is measured from inside the two readings.
+void HistoryWindow::watch_clock() {
+  const auto passed = std::chrono::floor<WallTime::duration>(now() - clock_read_at_);
+  const WallTime expected = clock_showed_ + passed;
+  clock_showed_ = wall_now();
+  clock_read_at_ = now();
+  if (clock_showed_ + kLeastClockStep < expected) clock_steps_.push_back({clock_showed_ - passed, expected});
+}
+
+bool HistoryWindow::has_noted_unclear_times() {
+  const MutexLock lock(clock_mutex_);
+  watch_clock();
+  return follows_predecessor_ && clock_steps_.empty();
+}
+
+Result<> HistoryWindow::store_clock_steps(const Stretch& open) {
+  std::vector<UnclearTimes> steps;
+  {
+    const MutexLock lock(clock_mutex_);
+    watch_clock();
+    steps = clock_steps_;
+  }
+  for (const UnclearTimes& step : steps) TRY(chronicle_.put_unclear(*primary_.space, open, step));
+  const MutexLock lock(clock_mutex_);
+  clock_steps_.erase(clock_steps_.begin(), clock_steps_.begin() + std::ssize(steps));
+  return {};
+}
+
+// The last primary's clock may have been ahead, and its last commits may have been given up.
+Result<> HistoryWindow::follow_predecessor(const Stretch& open) {
+  Log& log = database_.cache.log();
+  const Lsn cut = database_.last_cut;
+  WallTime latest = open.since;
+  WallTime last_kept = open.since;
+  if (open.base >= log.start() && open.base < began_from_) {
+    if (!log.written().wait(began_from_, now() + kWarningInterval, {}))
+      return fail(ErrorCode::kUnavailable, "the log is not being written");
+    TRY(for_each_record(log, open.base, began_from_, [&](const Record& record) -> Result<> {
+      if (record.kind != RecordKind::kCommit) return {};
+      latest = std::max(latest, TRY(CommitPayload::decode(record.payload)).time);
+      if (record.end <= cut) last_kept = latest;
+      return {};
+    }));
+  }
+  if (began_at_ + kLeastClockStep < latest)
+    TRY(chronicle_.put_unclear(*primary_.space, open, {began_at_, latest}));
+  const UnclearTimes given_up{last_kept + 1us, began_at_};
+  if (open.base > cut || TRY(chronicle_.is_unclear(given_up.from))) return {};
+  return chronicle_.put_unclear(*primary_.space, open, given_up);
 }
 
 Result<> HistoryWindow::extend(Stretch open, const Snapshot::View& present) {

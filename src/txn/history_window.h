@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "log/retention.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 #include "txn/chronicle.h"
@@ -13,6 +14,10 @@ namespace tideline::txn {
 
 struct Primary;
 
+// Before Database::start_writing(): the last place where the log was cut though clients had seen more of it,
+// as by a rollback.
+void set_last_cut(Database& database, Lsn position);
+
 // It reads the log behind the writers, so a commit does no work for it. Thread-safe.
 class HistoryWindow {
  public:
@@ -20,6 +25,8 @@ class HistoryWindow {
 
   // Lists all commits so far, and forgets those that have left the window.
   [[nodiscard]] Result<> run_round();
+  // Whether the chronicle has all unclear times up to now. If not, a round adds them.
+  [[nodiscard]] bool has_noted_unclear_times();
   // Clean-up must stay behind this.
   [[nodiscard]] Lsn hold() const;
   [[nodiscard]] std::optional<HistoryStart> start() const;
@@ -29,6 +36,9 @@ class HistoryWindow {
   [[nodiscard]] bool is_off() const;
   [[nodiscard]] std::uint64_t affordable_bytes() const;
   Result<> list_new_commits() REQUIRES(mutex_);
+  void watch_clock() REQUIRES(clock_mutex_);
+  Result<> follow_predecessor(const Stretch& open) REQUIRES(mutex_);
+  Result<> store_clock_steps(const Stretch& open) REQUIRES(mutex_);
   Result<> extend(Stretch open, const Snapshot::View& present) REQUIRES(mutex_);
   Result<> close(Stretch stretch, std::span<const ListedCommit> commits, const Snapshot::View& present)
       REQUIRES(mutex_);
@@ -44,6 +54,16 @@ class HistoryWindow {
   std::optional<Stretch> open_ GUARDED_BY(mutex_);  // As stored. Empty until that is known.
   Lsn whole_from_ GUARDED_BY(mutex_);               // No later stretch follows a gap.
   WallTime short_until_ GUARDED_BY(mutex_);
+  Retention::Hold unlisted_log_ GUARDED_BY(mutex_);
+
+  const WallTime began_at_ = wall_now();
+  const Lsn began_from_;
+  std::atomic<bool> follows_predecessor_ = false;
+
+  Mutex clock_mutex_;
+  WallTime clock_showed_ GUARDED_BY(clock_mutex_) = began_at_;
+  Instant clock_read_at_ GUARDED_BY(clock_mutex_) = now();
+  std::vector<UnclearTimes> clock_steps_ GUARDED_BY(clock_mutex_);  // Not yet stored.
 
   mutable Mutex start_mutex_;  // So that a report never waits for a round.
   std::optional<HistoryStart> start_ GUARDED_BY(start_mutex_);

@@ -62,6 +62,7 @@ struct Database::Parts {
 
   std::unique_ptr<Primary> owned_primary;
   // Set before `primary`. Last, as they run threads.
+  Lsn last_cut;  // See set_last_cut().
   std::unique_ptr<HistoryWindow> history;
   std::unique_ptr<Cleaner> cleaner;
 };

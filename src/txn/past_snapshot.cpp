@@ -53,6 +53,17 @@ class MomentSearch {
   Result<std::optional<View>> operator()(WallTime time) const {
     const bool on_primary = state_.database.primary.load() != nullptr;
     if (on_primary && time > wall_now()) return fail(ErrorCode::kInvalid, "it is in the future");
+    if (on_primary && !state_.database.history->has_noted_unclear_times()) return std::nullopt;
+    const std::optional<View> view = TRY(by_commit_times(time, on_primary));
+    // This comes second, since it is logged before the end of the stretch that it bears on.
+    if (!TRY(chronicle_.is_unclear(time))) return view;
+    return fail(ErrorCode::kInvalid,
+                "commits of that time may have been given up, as by a rollback, or the primary's clock "
+                "passed it twice; give a position instead");
+  }
+
+ private:
+  Result<std::optional<View>> by_commit_times(WallTime time, bool on_primary) const {
     std::optional<Stretch> found;
     Lsn previous_end;
     WallTime latest;
@@ -83,7 +94,6 @@ class MomentSearch {
     return view_after(*found, {commits.begin(), std::ranges::find_if(commits, is_later)});
   }
 
- private:
   Result<std::vector<ListedCommit>> commits_of(const Stretch& stretch) const {
     std::vector<ListedCommit> commits = TRY(chronicle_.commits_of(stretch));
     if (commits.empty()) return out_of_window();

@@ -43,6 +43,22 @@ TEST_F(AsOfTest, ShowsTheSchemaAndRowsOfThatMoment) {
           {"SELECT * FROM kept", "1|wild|six"}});
 }
 
+TEST_F(AsOfTest, AStatementThatChoosesTheMomentCannotReadTables) {
+  given(R"(CREATE TABLE t (id int); INSERT INTO t VALUES (1);
+           CREATE FUNCTION go(moment text) RETURNS text LANGUAGE plpgsql
+             AS $$BEGIN PERFORM set_config('tideline.as_of', moment, true); RETURN ''; END$$)");
+  const Lsn moment = node.storage.log->end();
+  const std::string choice = fmt::format("set_config('tideline.as_of', '{}', false)", moment);
+  given("UPDATE t SET id = 2");
+  expect({{"SELECT " + choice + ", (SELECT id FROM t)", "25001"},
+          {"SELECT id FROM " + choice + ", t", "25001"},
+          {fmt::format("SELECT go('{}'), id FROM t", moment), "25001"},
+          {"SELECT id FROM t", "2"},
+          {"SELECT " + choice, moment.to_string()},
+          {"SELECT id FROM t", "1"},
+          {"SELECT set_config('tideline.as_of', '', false), id FROM t", "25001"}});
+}
+
 TEST_F(AsOfTest, ATransactionSeesOneMomentAndCannotWrite) {
   given("CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t VALUES (1)");
   const std::string back = back_to_now();

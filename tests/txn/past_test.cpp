@@ -143,6 +143,15 @@ TEST_F(PastTest, ARestartListsWhatACutShortRoundLeft) {
   EXPECT_EQ(must(read(node, fourth))["a"], "4");
 }
 
+TEST_F(PastTest, LogIsKeptUntilItsCommitsAreListed) {
+  Log& log = *node.storage.log;
+  log.retention().set_archived(Lsn::max());
+  const Lsn commit = put("a", "1");
+  EXPECT_LT(log.retention().deletable(log.end()), commit);
+  node.clean_up();
+  EXPECT_GE(log.retention().deletable(log.end()), commit);
+}
+
 TEST_F(PastTest, TheWindowGivesWayBeforeWritesAreRefused) {
   const Lsn first = put("a", "1");
   for (char fill = 'a'; fill < 'z'; ++fill) put("a", Bytes(100 * kKiB, fill));

@@ -8,6 +8,7 @@
 #include "replication/page_service.h"
 #include "runtime/fault.h"
 #include "tree/space.h"
+#include "txn/history_window.h"
 
 namespace tideline {
 namespace {
@@ -128,6 +129,12 @@ Result<> Instance::promote(LogSender& sender, const ShardRecord& record) {
   sender_ = &sender;
   replayer_.reset();
   cache_->start_writing();
+  const History history = cache_->log().history();
+  // The timeline that began there may itself have been abandoned, for one that begins no later.
+  const auto cut = std::ranges::find_if(history.entries(), [&](const History::Entry& entry) {
+    return entry.timeline.number >= std::max(record.last_loss(), record.last_rollback());
+  });
+  if (cut != history.entries().end()) txn::set_last_cut(database_, cut->start);
   TRY(database_.start_writing());
   TRY(fault_point("promotion.before_bootstrap"));
   TRY(open_sql());

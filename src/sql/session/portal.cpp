@@ -131,6 +131,11 @@ const Value* Portal::next() {
   if (!at_end_) {
     const Executing executing(runtime_.frame(), plan_->execution);
     at_end_ = !query.next();
+    if (runtime_.settings.effects().as_of != runtime_.mode.as_of && !plan_->execution.tables.empty())
+        [[unlikely]] {
+      throw SqlError(sqlstate::kActiveTransaction, "tideline.as_of has changed since this query began")
+          .with_hint("Set it in a statement of its own, before the transaction's first query.");
+    }
   }
   if (at_end_) {
     runtime_.events.end_statement(runtime_.frame(), plan_->execution.snapshot);

@@ -1,0 +1,114 @@
+"""The past is shown as it was, or is refused: by tideline.as_of, `log` and `discarded`."""
+
+import contextlib
+import re
+
+import psycopg
+import pytest
+from harness import STEADY, connect, eventually, position
+
+from tests.torture.disk import Disk
+from tests.torture.machines import SHIM
+
+
+def with_window(new_shard, standbys):
+    shard = new_shard("shard").up(standbys=standbys, settings=["history_window=1h", STEADY])
+    eventually("the window opens", lambda: shard.status()["history"])
+    shard.sql("CREATE TABLE payments (id int PRIMARY KEY)")
+    return shard
+
+
+def pay(shard, key):
+    """Gives a time after the payment."""
+    shard.sql(f"INSERT INTO payments VALUES ({key})")
+    return shard.sql("SELECT clock_timestamp()::text")[0][0]
+
+
+def paid_at(shard, moment, node=None):
+    with connect(shard.conninfo(node), autocommit=True) as session:
+        session.execute("SELECT set_config('tideline.as_of', %s, false)", [moment])
+        return [key for (key,) in session.execute("SELECT id FROM payments ORDER BY id")]
+
+
+def test_times_that_a_rollback_gave_up_are_refused(new_shard):
+    shard = with_window(new_shard, standbys=2)
+    shard.run("backup", "create")
+    kept = pay(shard, 1)
+    pay(shard, 2)
+    shard.run("restore-point", "before")
+    given_up = pay(shard, 3)
+    shard.await_archive()
+    shard.run("rollback", "--to-name", "before", "--yes")
+    shard.run("status", "--wait", "60s")
+    later = pay(shard, 4)
+    pay(shard, 5)
+    assert paid_at(shard, later) == [1, 2, 4]
+    pay(shard, 6)
+    shard.await_replay()
+    for node in ("n1", "n2", "n3"):
+        assert [paid_at(shard, moment, node) for moment in (kept, later)] == [[1], [1, 2, 4]]
+        with pytest.raises(psycopg.errors.InvalidParameterValue, match="given up"):
+            paid_at(shard, given_up, node)
+
+
+def test_times_that_the_clock_passed_twice_are_refused_though_no_commit_shows_it(new_shard):
+    shard = with_window(new_shard, standbys=0)
+    shard.run("cluster", "stop", "n1")
+    with contextlib.closing(Disk(shard.dir / "n1", str(shard.dir / "repo"), SHIM)) as machine:
+        shard.run("cluster", "start", "n1", env=machine.environment)
+        shard.primary()
+        machine["clock_seconds"] = 600
+        assert paid_at(shard, pay(shard, 1)) == [1]
+        machine["clock_seconds"] = 300
+        [(twice,)] = shard.sql("SELECT clock_timestamp()::text")
+        with pytest.raises(psycopg.errors.InvalidParameterValue):
+            paid_at(shard, twice)
+        machine["clock_seconds"] = 900
+        assert paid_at(shard, pay(shard, 2)) == [1, 2]
+        with pytest.raises(psycopg.errors.InvalidParameterValue):
+            paid_at(shard, twice)
+        shard.run("cluster", "stop", "n1")
+
+
+def test_log_finds_the_commits_of_a_tables_partitions(lone_node):
+    lone_node.sql("""CREATE TABLE notes (body text); CREATE SCHEMA old;
+        CREATE TABLE payments (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE first PARTITION OF payments FOR VALUES IN (1);
+        CREATE TABLE rest PARTITION OF payments DEFAULT PARTITION BY LIST (id);
+        CREATE TABLE old.second PARTITION OF rest DEFAULT""")
+    for statement in ("payments VALUES (1)", "payments VALUES (2)", "notes VALUES ('')"):
+        lone_node.sql(f"INSERT INTO {statement}")
+    lone_node.await_archive()
+    inserts = [commit["lsn"] for commit in lone_node.json("log")[-3:]]
+
+    def certainty():
+        lone_node.await_archive()
+        listed = {commit["lsn"]: commit["certain"] for commit in lone_node.json("log", "--table", "payments")}
+        return [listed.get(commit) for commit in inserts]
+
+    assert certainty() == [True, True, None]
+    lone_node.sql("ALTER TABLE payments DETACH PARTITION first")
+    assert certainty() == [False, True, None]
+    lone_node.sql("DROP TABLE first")
+    assert certainty() == [False, True, None]
+    lone_node.sql("DROP TABLE payments")
+    assert certainty()[1:] == [False, None]
+
+
+def test_log_does_not_claim_to_have_searched_what_expired_after_a_kept_backup(lone_node):
+    lone_node.sql("CREATE TABLE payments (id int)")
+    lone_node.run("backup", "keep", lone_node.json("backup", "create")["id"])
+    lone_node.sql("INSERT INTO payments SELECT generate_series(1, 2000)")
+    lone_node.await_archive()
+    [commit] = lone_node.json("log", "--min-rows", 1000)
+
+    def expired():
+        pay(lone_node, 0)
+        lone_node.run("backup", "create")
+        lone_node.run("backup", "expire", "--keep", 1)
+        said = re.search(r"Log before (\w+/\w+) has expired", lone_node.run("log", "--min-rows", 5000).stderr)
+        return said and position(said[1]) >= position(commit["lsn"])
+
+    eventually("the commit's log expires", expired)
+    reach = re.search(r"reaches from (\w+/\w+)", lone_node.run("log", "--min-rows", 5000).stderr)
+    assert reach and position(reach[1]) >= position(commit["lsn"])
