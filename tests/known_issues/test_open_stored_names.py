@@ -1,0 +1,25 @@
+"""Open bugs of the names in an index's function or a view."""
+
+import psycopg
+from known_issues import known_issue, shows_the_bug
+
+
+@known_issue("a relation that an index's function names in a literal can be replaced")
+def test_an_index_whose_function_has_a_regclass_literal_agrees_with_a_scan(lone_node):
+    lone_node.sql("""CREATE TABLE named (); CREATE TABLE t AS SELECT 1 AS x;
+        CREATE FUNCTION f(x int) RETURNS int IMMUTABLE LANGUAGE sql AS $$SELECT 'named'::regclass::int$$;
+        CREATE INDEX ON t (f(x)); DROP TABLE named; CREATE TABLE named ()""")
+    with psycopg.connect(lone_node.conninfo()) as session:
+        session.execute("SET enable_seqscan = off")
+        found = session.execute("SELECT x FROM t WHERE f(x) = 'named'::regclass::int").fetchall()
+    with shows_the_bug():
+        assert found == [(1,)]
+
+
+@known_issue("a view's definition does not tell a polymorphic function from a later overload")
+def test_the_definition_of_a_view_keeps_its_polymorphic_function(lone_node):
+    lone_node.sql("""CREATE FUNCTION f(x anyelement) RETURNS int LANGUAGE sql AS 'SELECT 1';
+        CREATE VIEW v AS SELECT f(0); CREATE FUNCTION f(x int) RETURNS int LANGUAGE sql AS 'SELECT 2'""")
+    [(definition,)] = lone_node.sql("SELECT pg_get_viewdef('v')")
+    with shows_the_bug():
+        assert lone_node.sql(definition) == [(1,)]
