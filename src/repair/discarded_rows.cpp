@@ -146,7 +146,7 @@ class RowLister {
     if (!rows) return;
     for (const CommitRow& row : *rows) note_catalog(row.write);
     for (CommitRow& row : *rows) {
-      row.write.tree_serial = discarded_.serial_to_show(row.write.tree_serial);
+      hide_created_tree(discarded_, row.write);
       if (catalog_changed_) row.before = row.after = std::nullopt;
     }
     commit.summary = CommitRow::encode(*rows);

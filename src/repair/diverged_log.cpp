@@ -45,23 +45,43 @@ bool is_kept(const Control& control, const Discarded& discarded) {
          kept->log_bytes >= discarded.log_bytes;
 }
 
-// The shard's catalog will name the trees, and it knows nothing of what was discarded.
+void note_created_tree(Discarded& discarded, std::uint32_t serial, ByteView label) {
+  std::optional<txn::Successor> tree = txn::Successor::take(label);
+  if (tree && discarded.created_trees.contains(tree->predecessor)) {
+    const std::optional<txn::Successor>& earlier = discarded.created_trees.at(tree->predecessor);
+    tree = earlier ? std::optional(txn::Successor{earlier->predecessor, tree->key_layout}) : std::nullopt;
+  }
+  discarded.created_trees[serial] = tree;
+}
+
 Bytes hide_created_trees(ByteView encoded, Discarded& discarded) {
   auto summary = txn::CommitSummary::decode(encoded);
   if (!summary) return Bytes(encoded);
   const std::array parts{&summary->writes, &summary->later_kinds};
   for (const auto* writes : parts) {
     for (const auto& write : *writes) {
-      if (write.operation == txn::Operation::kCreateTree) discarded.created_trees.insert(write.tree_serial);
+      if (write.operation == txn::Operation::kCreateTree)
+        note_created_tree(discarded, write.tree_serial, write.key);
     }
   }
   for (auto* writes : parts) {
-    for (auto& write : *writes) write.tree_serial = discarded.serial_to_show(write.tree_serial);
+    for (auto& write : *writes) hide_created_tree(discarded, write);
   }
   return summary->encode();
 }
 
 }  // namespace
+
+void hide_created_tree(const Discarded& discarded, txn::CommitSummary::Write& write) {
+  const auto created = discarded.created_trees.find(write.tree_serial);
+  if (created == discarded.created_trees.end()) return;
+  write.tree_serial = UINT32_MAX;
+  const std::optional<txn::Successor>& tree = created->second;
+  if (!tree || write.operation == txn::Operation::kCreateTree || write.operation == txn::Operation::kDropTree)
+    return;
+  write.tree_serial = txn::Successor::kSerial;
+  write.key.insert(0, tree->label());
+}
 
 Result<> add_commit(Discarded& discarded, const Record& record) {
   if (record.kind != RecordKind::kCommit) return {};

@@ -2,6 +2,7 @@
 
 #include "log/each_record.h"
 #include "repair/rewind.h"
+#include "txn/summary.h"
 
 namespace tideline {
 
@@ -23,6 +24,9 @@ class EditedPages {
   std::vector<PageId>& pages_;
   std::size_t distinct_ = 0;
 };
+
+// The shard's catalog will name the trees, and it knows nothing of those that were created past the fork.
+void hide_created_tree(const Discarded& discarded, txn::CommitSummary::Write& write);
 
 // Lists `record` if it is a commit. Records must come in order, from the fork on.
 [[nodiscard]] Result<> add_commit(Discarded& discarded, const Record& record);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <set>
 #include <stop_token>
 
@@ -10,6 +11,7 @@
 #include "log/log.h"
 #include "pages/source.h"
 #include "repair/plan.h"
+#include "txn/successor.h"
 
 namespace tideline {
 
@@ -85,11 +87,7 @@ struct Discarded {
   std::vector<DiscardedCommit> commits;
   std::uint64_t unlisted_bytes = 0;  // The first of those, whose commits are unknown.
   // The new history gives their serial numbers to other trees. Not stored.
-  std::set<std::uint32_t> created_trees;
-
-  [[nodiscard]] std::uint32_t serial_to_show(std::uint32_t serial) const {
-    return created_trees.contains(serial) ? UINT32_MAX : serial;
-  }
+  std::map<std::uint32_t, std::optional<txn::Successor>> created_trees;
 };
 // kNotFound if the node never discarded anything.
 [[nodiscard]] Result<Discarded> read_discarded(const Path& data_dir);

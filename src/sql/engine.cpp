@@ -7,6 +7,7 @@
 #include "runtime/sync.h"
 #include "sql/catalog/rows.h"
 #include "sql/catalog/slot_tree.h"
+#include "sql/catalog/successors.h"
 #include "sql/ddl/column_eraser.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/release_gate.h"
@@ -83,6 +84,18 @@ std::string describe_row(const Catalog& catalog, const Table& table, ByteView ke
            return fmt::format("({})=({})", fmt::join(names, ", "), fmt::join(values, ", "));
          })
       .value_or("");
+}
+
+DescribedWrite describe_in_successor(const Catalog& catalog, const std::string& action, ByteView key) {
+  const bool was_cut = key.size() >= txn::CommitSummary::kMaxKeyBytes;
+  const std::optional<txn::Successor> tree = txn::Successor::take(key);
+  for (const auto& [oid, table] : catalog.tables) {
+    if (!tree || serial_of(table->tree) != tree->predecessor) continue;
+    const auto values = [&] { return describe_key(*tree, key, LabelsOf(catalog)); };
+    return {action, describe_table(catalog, *table),
+            was_cut ? "(too long to be recorded)" : as_result(values).value_or("")};
+  }
+  return {action, std::string(kVanishedTable), ""};
 }
 
 class SqlEngine final : public Engine {
@@ -294,6 +307,8 @@ class SqlEngine final : public Engine {
                .redefined = table == catalog.tables.end() ? "" : describe_table(catalog, *table->second)}};
     }
     if (write.tree_serial == serial_of(kSlotAnchorTree)) return {{action, "(the catalog)", ""}};
+    if (write.tree_serial == txn::Successor::kSerial)
+      return describe_in_successor(catalog, action, write.key);
     const auto written = [&](const auto& object) { return serial_of(object.tree) == write.tree_serial; };
     for (const auto& [oid, table] : catalog.tables) {
       if (written(*table)) {

@@ -1,5 +1,6 @@
 // Reading single rows.
 #include "tree/tree.h"
+#include "txn/history.h"
 #include "txn/state.h"
 
 namespace tideline::txn {
@@ -33,6 +34,13 @@ Result<bool> Transaction::get(const Snapshot& snapshot, TreeId tree, ByteView ke
   row.committed_since_snapshot = row.written_since_snapshot = false;
   TRY(state.reader.fill(view, row.stored, row));
   return true;
+}
+
+Result<bool> Transaction::was_moved_since(const Snapshot& snapshot, TreeId tree, const Row& seen) {
+  Row newest;
+  if (!TRY(state_->copy_newest(snapshot.view(), tree, seen.key, seen.leaf, newest))) return false;
+  return TRY(RowHistory(state_->reader, snapshot.view()).trace_back(newest.stored, seen.header))
+      .move.has_value();
 }
 
 void Transaction::expect(TreeId tree, ByteView key, std::size_t known_bytes) {

@@ -279,7 +279,7 @@ Result<> Transaction::rollback_to(const Savepoint& savepoint) {
 void Transaction::leave_out_of_summaries(TreeId tree) { state_->summary.leave_out(tree); }
 void Transaction::mark_as_unlisted() { state_->summary.mark_as_unlisted(); }
 
-Result<TreeId> Transaction::create_tree() {
+Result<TreeId> Transaction::create_tree(ByteView label) {
   TransactionState& state = *state_;
   TRY(state.prepare_write({}, false));
   std::uint32_t serial = 0;
@@ -292,7 +292,7 @@ Result<TreeId> Transaction::create_tree() {
   Space::Claim root = TRY(TRY(state.primary())->space->reserve(serial));
   const TreeId tree = make_tree_id(serial, root.number());
   TRY(state.append(SpaceRecord::of(RecordType::kFreeIfAborted, tree, 0), &root));
-  state.summary.add(tree, Operation::kCreateTree, {});
+  state.summary.add(tree, Operation::kCreateTree, label);
   return tree;
 }
 

@@ -233,6 +233,8 @@ class Transaction {
   // False when absent. `key` may be the row's own.
   [[nodiscard]] Result<bool> get(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row,
                                  Fetch fetch = Fetch::kValues);
+  // Whether a later write, committed or not, gave the row that the snapshot sees another key.
+  [[nodiscard]] Result<bool> was_moved_since(const Snapshot& snapshot, TreeId tree, const Row& seen);
   // Gives the rows of these keys that exist, in that order, and waits for the disk less than get() would.
   // It holds them all in memory, except for large values.
   [[nodiscard]] Result<Cursor> get_many(const Snapshot& snapshot, TreeId tree, std::span<const ByteView> keys,
@@ -307,7 +309,7 @@ class Transaction {
 
   // Space comes back once the creation is rolled back or the drop committed, and no snapshot is
   // older. Keep other writers away from a dropped tree with lock_table().
-  [[nodiscard]] Result<TreeId> create_tree();
+  [[nodiscard]] Result<TreeId> create_tree(ByteView label = {});  // The label is for the commit's summary.
   [[nodiscard]] Result<> drop_tree(TreeId tree, std::string_view name = {});
   // Held to the end of the transaction. `table` is any number that the caller chooses.
   // A strong request first holds newcomers back for `patience`, by default that of DatabaseOptions.

@@ -89,6 +89,16 @@ def test_what_the_statements_leave_out_is_named(new_shard):
         assert "was cleared" in found["doubts"][0] and shard.sql("TABLE cards") == cards
 
 
+def test_a_row_that_was_given_another_key_is_not_put_back_beside_itself(new_shard):
+    shard = start(new_shard)
+    for key in (5, 15):  # The second is in another partition.
+        found = salvage_after(shard, f"UPDATE accounts SET id = {key} WHERE id = 4")
+        assert stored(found) == {"doubtful_accounts": 1}
+    assert not stored(
+        salvage_after(shard, "BEGIN; UPDATE accounts SET id = 5 WHERE id = 4; ROLLBACK", exit_code=0)
+    )
+
+
 def test_the_cascades_of_a_table_without_a_primary_key_are_followed(new_shard):
     shard = start(new_shard)
     shard.sql("""CREATE TABLE banks (code int UNIQUE); INSERT INTO banks VALUES (7);

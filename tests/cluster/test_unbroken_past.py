@@ -112,3 +112,22 @@ def test_log_does_not_claim_to_have_searched_what_expired_after_a_kept_backup(lo
     eventually("the commit's log expires", expired)
     reach = re.search(r"reaches from (\w+/\w+)", lone_node.run("log", "--min-rows", 5000).stderr)
     assert reach and position(reach[1]) >= position(commit["lsn"])
+
+
+def test_discarded_gives_the_keys_of_a_table_that_was_rewritten_or_emptied(new_shard):
+    shard = new_shard("shard").up(settings=[STEADY])
+    shard.sql(
+        "CREATE TABLE payments (id int PRIMARY KEY); INSERT INTO payments SELECT generate_series(1, 99)"
+    )
+    shard.run("backup", "create")
+    shard.run("restore-point", "before")
+    changes = ("VACUUM FULL payments", "ALTER TABLE payments ALTER id TYPE text", "TRUNCATE payments")
+    for key, change in enumerate(changes, 701):
+        shard.sql(change)
+        pay(shard, key)
+    shard.await_archive()
+    shard.run("rollback", "--to-name", "before", "--yes")
+    shard.run("status", "--wait", "60s")
+    commits = shard.json("discarded", shard.primary())["transactions"]
+    writes = {(each["action"], each["table"], each["key"]) for commit in commits for each in commit["writes"]}
+    assert writes >= {("insert", "payments", f"({key})") for key in (701, 702, 703)}

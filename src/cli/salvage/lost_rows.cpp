@@ -87,11 +87,15 @@ struct RowMark {
   RowMark(const TableShape& table, const std::string& value)
       : holder(value.substr(0, value.find(' '))),
         file(table.files.contains(holder) ? table.files.at(holder) : ""),
-        version(value.substr(value.find(' ') + 1)) {}
+        version(value.substr(value.find(' ') + 1)),
+        moved(version.ends_with(":moved")) {
+    if (moved) version.erase(version.rfind(':'));
+  }
 
   std::string holder;  // The OID of its table or partition. Empty if there is no row.
   std::string file;
   std::string version;
+  bool moved;  // An UPDATE has since given it another key, or has tried to.
 };
 
 // What has become of a row of the past.
@@ -100,6 +104,7 @@ enum class Fate : std::uint8_t {
   kReplaced,       // Deleted, and its key was inserted again.
   kBack,           // The same, with the contents that it had.
   kInAnotherFile,  // Its key is, with other contents, after a TRUNCATE or a rewrite. No version compares.
+  kMoved,          // It is probably there under another key.
   kUpdatedOrReplaced,
   kUpdated,
   kUntouched,
@@ -273,7 +278,7 @@ class LostRows {
     if (link && !in_doubt) TRY(check_cleared_key(place, *link->key, by_fate[Fate::kGone]));
     TextRows lost = by_fate[Fate::kReplaced];
     append(lost, by_fate[Fate::kInAnotherFile]);
-    TextRows doubtful;
+    TextRows doubtful = by_fate[Fate::kMoved];
     append(in_doubt ? doubtful : lost, by_fate[Fate::kGone]);
     if (in_doubt || !clears) append(doubtful, by_fate[Fate::kUpdatedOrReplaced]);
     if (link && !in_doubt) {
@@ -340,6 +345,7 @@ class LostRows {
       } else if (versioned) {
         fate = fate_by_versions(then.version, now.version, search_.past_is_held);
       }
+      if (then.moved && fate != Fate::kUntouched && fate != Fate::kUpdated) fate = Fate::kMoved;
       by_fate[fate].push_back(std::move(key));
     }
     if (!today.key.empty()) TRY(set_equal_rows_apart(place, today, by_fate));

@@ -100,7 +100,8 @@ void print_for_people(const Salvage& found) {
     if (table.keys_in_use == 0) continue;
     fmt::print(
         "\n! In {}, {} of the lost keys now have other contents. "
-        "Its INSERT fails until you settle those; see docs/undo.md.\n",
+        "Its INSERT fails until you settle those. If a migration converted the table's values, convert the "
+        "lost ones too; see docs/undo.md.\n",
         printable(table.name), table.keys_in_use);
   }
   for (const auto* sentences : {&found.differences, &found.doubts}) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/successors.h"
 #include "sql/ddl/index_needs.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/release_gate.h"
@@ -303,8 +304,9 @@ void TableEditor::update_trees() {
     for (Column& column : table_.columns) column.missing = {};
   }
   table_.lay_out();
-  if (is_new() || rewrites_) table_.tree = change_.create_tree();
+  if (is_new()) table_.tree = change_.create_tree();
   if (!is_new() && rewrites_) {
+    table_.tree = create_successor(change_.runtime.transaction, table_);
     rewrite_rows(change_.runtime, before_, table_, sources_, unverified_);
     change_.drop_tree(before_.tree);
   } else if (!is_new()) {

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/successors.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/publications.h"
 #include "sql/exec/row_notes.h"
@@ -95,7 +96,7 @@ void replace_trees(SchemaChange& change, const PgQuery__TruncateStmt& statement,
 
 void give_empty_trees(SchemaChange& change, Table& table) {
   change.drop_tree(table.tree, table.name);  // First, so that a nearly full disk admits the rest.
-  table.tree = change.create_tree();
+  table.tree = create_successor(change.runtime.transaction, table);
   for (Index& index : table.indexes) {
     if (!index.primary) change.drop_tree(index.tree);
     index.tree = index.primary ? table.tree : change.create_tree();

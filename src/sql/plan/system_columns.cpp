@@ -22,7 +22,8 @@ Value identify_row(const Call& call) {
 }
 
 // Of the row with this table's oid and this key: `LIFE:WRITE`, and `:first` if that write found no trace of
-// the key. Volatile, since it takes a snapshot of its own.
+// the key. In the past, `:moved` follows if the row was later given another key.
+// Volatile, since it takes a snapshot of its own.
 Value describe_version(const Call& call) {
   Runtime& runtime = call.environment().session();
   const Table* const table = runtime.catalog().find_table(call.oid(0));
@@ -33,12 +34,13 @@ Value describe_version(const Call& call) {
     append_key(part.type, call[at++], part.order, key);
   txn::Transaction& transaction = runtime.transaction;
   txn::Row row;
-  if (!must(transaction.get(must(transaction.snapshot()), table->tree, key, row, txn::Fetch::kKeys)))
-    return {};
+  const txn::Snapshot snapshot = must(transaction.snapshot());
+  if (!must(transaction.get(snapshot, table->tree, key, row, txn::Fetch::kKeys))) return {};
   const txn::RowHeader& header = row.header;
-  return call.keep(fmt::format("{}:{}.{}.{}{}", header.life, std::to_underlying(header.writer),
+  const bool moved = runtime.mode.in_past() && must(transaction.was_moved_since(snapshot, table->tree, row));
+  return call.keep(fmt::format("{}:{}.{}.{}{}{}", header.life, std::to_underlying(header.writer),
                                PageNumber{header.undo.page}, int{header.undo.offset},
-                               header.has(txn::RowHeader::kFirst) ? ":first" : ""));
+                               header.has(txn::RowHeader::kFirst) ? ":first" : "", moved ? ":moved" : ""));
 }
 
 // For `tideline salvage`, which must tell an update from a deletion and an insertion.
