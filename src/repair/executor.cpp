@@ -165,10 +165,18 @@ Result<> Repair::copy_pages(Sources sources, const std::stop_token& stop) {
     });
   }
   RewindPlan done;
-  TRY(folder_.reshaping([&]() -> Result<> {
+  const Result<> rewound = folder_.reshaping([&]() -> Result<> {
     done = TRY(missing_is_damage(rewind(folder_, sources, progress_, stop, fork_kind(plan_))));
     return {};
-  }));
+  });
+  if (!rewound && rewound.error().code == ErrorCode::kDiskFull && plan_.follows_rollback) {
+    // That frees the values that were given up.
+    report_info("catch_up.chosen", "it cuts its log before it rewinds, since {}", rewound.error().message);
+    plan_.log_first = true;
+    TRY(cut_before_rewind());
+    return take_back_beside_log(sources, stop);
+  }
+  TRY(rewound);
   diverged_ = std::move(done.pages);
   return reopen_log_saved_past(folder_, done.fork);
 }

@@ -55,7 +55,7 @@ class Repair {
 
   DataFolder& folder_;
   const PrimaryFacts primary_;
-  const RepairPlan plan_;
+  RepairPlan plan_;
   CopyProgress& progress_;
   const Duration mark_interval_;
   std::vector<PageId> diverged_;

@@ -1,6 +1,8 @@
 #include "repair/rewind.h"
 
+#include "log/data_folder.h"
 #include "pages/patches.h"
+#include "pages/room.h"
 #include "repair/damaged_pages.h"
 #include "repair/data_folder.h"
 #include "repair/diverged_log.h"
@@ -76,6 +78,8 @@ Result<RewindPlan> rewind(DataFolder& folder, Sources sources, CopyProgress& pro
   TRY(from_source(sources.pages.begin(fork)));
   if (diverged.discarded.log_bytes > 0) TRY(keep_discarded(folder, diverged.discarded));
   const auto files = TRY(PageFiles::open(control, before.page_count, Urgency::kCatchingUp));
+  if (kind == Fork::kRollback)
+    TRY(require_room(control.data_dir() / data_folder::kPages, TRY(bytes_to_place(*files, diverged.pages))));
   if (kind == Fork::kRollback && before.redo > fork) TRY(store_rewind_list(control, fork, diverged.pages));
 
   TRY(fault_point("rewind.planned"));

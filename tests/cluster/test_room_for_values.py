@@ -57,6 +57,24 @@ def test_a_lost_disk_is_cloned_onto_an_equal_one(mount, folder, new_shard):
     shard.run("compare")
 
 
+def test_a_node_that_missed_a_rollback_frees_room_for_it(mount, folder, new_shard):
+    shard = new_shard().up(settings=[STEADY, on_small_disk(mount, folder, "n3", 128), "redo_time=1s"])
+    shard.sql(TABLE)
+    shard.run("backup", "create")
+    shard.run("restore-point", "good")
+    # Their pages fit the disk, but not beside their records.
+    for first in range(0, 12_000, 500):
+        insist(shard, adding(first, 500))
+        shard.await_replay()
+    eventually("the values are kept", lambda: (shard.node("n3").get("kept_log_bytes") or 0) > 30 << 20)
+    shard.run("cluster", "stop", "n3")
+    done = shard.heard("rollback", "--to-name", "good", "--yes")
+    assert done.returncode == 0, done.stderr
+    shard.run("cluster", "start", "n3")
+    shard.await_state("n3", "standby")
+    shard.run("compare")
+
+
 @pytest.mark.parametrize(("short", "megabytes"), [("n3", 128), ("n2", 88)])
 def test_a_rollback_is_refused_unless_every_node_has_room(mount, folder, new_shard, short, megabytes):
     shard = new_shard().up(settings=[STEADY, on_small_disk(mount, folder, short, megabytes), "redo_time=1s"])

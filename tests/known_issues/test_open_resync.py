@@ -1,0 +1,27 @@
+"""Open bugs of resyncs. Mounting takes root."""
+
+import shutil
+
+from harness import PROGRAM, STEADY, eventually
+from known_issues import known_issue, shows_the_bug
+
+
+@known_issue("a sound standby fetches all the log that it missed, and deletes none during a resync")
+def test_a_resync_does_not_fill_the_disk_with_missed_log(mount, folder, new_shard, spawn):
+    disk = mount(folder / "disk", "-t", "tmpfs", "-o", "size=96m", "tmpfs")
+    shard = new_shard().up(settings=[STEADY, f"n3.data_dir={disk}/data", "redo_time=1s"])
+    shard.sql("CREATE TABLE hot AS SELECT '' AS note FROM generate_series(1, 3000)")
+    shard.await_replay()
+    shard.run("cluster", "stop", "n3")
+    while shard.saved() < 110 << 20:
+        shard.sql("UPDATE hot SET note = repeat(md5(random()::text), 30)")
+    faults = "follow.before_stream=sleep:3000,resync.marked=sleep:6000"
+    shard.run("cluster", "start", "n3", env={"TIDELINE_FAULTS": faults})
+    command = spawn("resync", PROGRAM, "resync", "n3", *shard.flags)
+
+    def is_full():
+        return shard.node("n3")["state"] == "resyncing" and shutil.disk_usage(disk).free < 12 << 20
+
+    outcome = eventually("it ends", lambda: "full" if is_full() else command.poll() is not None)
+    with shows_the_bug():
+        assert outcome != "full"
