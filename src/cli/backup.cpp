@@ -12,11 +12,13 @@
 #include "node/config/shard_settings.h"
 #include "node/config/units.h"
 #include "repo/archive/claim.h"
+#include "repo/backup/manifest.h"
 #include "repo/restore/verify.h"
 #include "repo/store/names.h"
 #include "repo/upkeep/expire.h"
 #include "repo/upkeep/inspection.h"
 #include "repo/upkeep/long_keep.h"
+#include "repo/upkeep/mirror.h"
 
 namespace tideline::cli {
 namespace {
@@ -158,6 +160,7 @@ Result<> unpin(const BackupFlags& flags) {
   const auto id = repo::numbers_in<1>(flags.pin);
   if (!id || !TRY(repo::release_pin(*repository, id->front(), interruption())))
     return fail(ErrorCode::kNotFound, "there is no pin {}; see `backup list`", printable(flags.pin));
+  flags.repo.announce("backup unpin", {{"pin", flags.pin}});
   fmt::print("Pin {} is released. The next expiry may take what it kept.\n", flags.pin);
   return {};
 }
@@ -176,6 +179,9 @@ Result<> keep(const BackupFlags& flags) {
   const Config config = TRY(flags.repo.load());
   const auto repository = TRY(open_repository(config));
   const std::string& id = flags.request.id;
+  TRY(repo::check_backup_id(id));
+  TRY(flags.repo.require_no_old_copy(*repository));
+  flags.repo.announce("backup keep", {{"id", id}, {"release", flags.release}});
   if (flags.release) {
     TRY(repo::release_backup(*repository, id, interruption()));
     fmt::print("Backup {} is no longer kept by hand in {}. The next expiry may take it.\n", id, config.repo);
@@ -245,9 +251,11 @@ Result<repo::Keep> wanted_by(const BackupFlags& flags, const std::vector<Config>
 Result<> expire(const BackupFlags& flags) {
   const Config config = TRY(flags.repo.load());
   const auto repository = TRY(open_repository(config));
-  TRY(repository->connect({}));
+  TRY(flags.repo.require_no_old_copy(*repository));
   repo::Keep keep = TRY(wanted_by(flags, TRY(wishes_for(flags, *repository))));
   if (flags.repo.url.empty() && !config.second_repo.empty()) keep.other = config.second_repo;
+  if (!flags.dry_run)
+    flags.repo.announce("backup expire", {{"keep", flags.keep}, {"keep_monthly", keep.months}});
   const repo::Expiry expiry = TRY(repo::expire(*repository, keep, flags.dry_run, {}));
   if (expiry.still_full)
     note(
@@ -309,6 +317,7 @@ void print_report(const repo::VerifyReport& report, const BackupFlags& flags) {
 Result<> verify(const BackupFlags& flags) {
   const Config config = TRY(flags.repo.load());
   const auto repository = TRY(open_repository(config));
+  TRY(flags.repo.require_no_old_copy(*repository));
   const Path parent = flags.work_dir.empty() ? "/var/tmp" : flags.work_dir;
   repo::VerifyRequest request{.shard = flags.repo.url.empty() ? config.shard : "",
                               .target = TRY(flags.target.target()),
@@ -353,6 +362,7 @@ Result<> init(const BackupFlags& flags) {
   const bool is_new = !found;
   if (is_new && found.error().code != ErrorCode::kNotFound) return fail(found.error());
   if (is_new && !flags.repo.second && !flags.last_is_lost) TRY(refuse_needless_span(link, record.id));
+  flags.repo.announce("backup init");
   TRY(repository->adopt({}));
   if (flags.repo.second) {
     if (!TRY(repo::pin_for_other(*repository, link.config().repo, {})))
@@ -378,11 +388,14 @@ Result<> claim(const BackupFlags& flags) {
                 repository->url());
   }
   const repo::Pulse& own = *found;
+  flags.repo.announce("backup claim");
   TRY(repo::claim(*repository, own.history, {}));
   if (!link.config().second_repo.empty()) {
     const Config second = link.config().for_second();
     TRY(keep_owners(second));
-    TRY(repo::claim(*TRY(repo::Repository::open(repository_options(second, record.id))), own.history, {}));
+    const auto other = TRY(repo::Repository::open(repository_options(second, record.id)));
+    TRY(repo::require_paired(*other, repository->url(), {}));
+    TRY(repo::claim(*other, own.history, {}));
   }
   // Long enough for the primary to notice, and for a rival that still runs to show itself.
   if (!sleep_for(own.silence(), interruption())) return fail(ErrorCode::kCancelled, "interrupted");

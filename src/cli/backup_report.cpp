@@ -34,7 +34,10 @@ Result<> show_report(const Flags& flags) {
   const auto repository = TRY(open_repository(TRY(flags.repo.load())));
   TRY(repository->connect({}));
   const std::string key = fmt::format("{}/{}", repo::kReportsFolder, Path(flags.report).filename().string());
-  if (flags.dismiss) TRY(dismiss(*repository, key));
+  if (flags.dismiss) {
+    TRY(dismiss(*repository, key));
+    flags.repo.announce("backup report --dismiss", {{"report", key}});
+  }
   const auto report = flags.report.empty() ? TRY(repo::last_verification(*repository, {}))
                                            : TRY(repo::read_verification(*repository, key, {}));
   if (!report) return fail(ErrorCode::kNotFound, "nothing has been verified; run `tideline backup verify`");

@@ -193,8 +193,23 @@ class Membership {
     return place;
   }
 
+  // A second repository may have been added to the nodes' files alone.
+  Result<> require_second_repo() const {
+    const auto sets_it = [](const std::string& setting) { return setting.starts_with("second_repo="); };
+    if (!link_.config().second_repo.empty() || std::ranges::any_of(flags_.node_settings, sets_it)) return {};
+    const Survey survey = link_.survey();
+    if (survey.primary() == nullptr || survey.primary()->status.value("second_repo", Json()).is_null())
+      return {};
+    return fail(
+        ErrorCode::kInvalid,
+        "the shard has a second repository, which the new node would not know. Put its settings in {}, "
+        "and their secrets beside the others",
+        kit_.shard_file().string());
+  }
+
   // A member that is named again keeps its zone, and the settings and secrets in its folder.
   Result<Member> write_folder(NodePlace place, const Member* present) {
+    if (present == nullptr) TRY(require_second_repo());
     if (present == nullptr) return kit_.write_node(place, flags_.node_settings, flags_.old_name);
     if (place.zone.empty()) place.zone = present->zone;
     if (present->client != place.client || present->zone != place.zone) {

@@ -132,6 +132,7 @@ Result<> restore(const RestoreFlags& flags) {
                 "a restore on demand needs an empty folder, so it does not go with --reuse");
   const Config config = TRY(flags.repo.load());
   const auto repository = TRY(open_repository(config, kUrgency));
+  TRY(flags.repo.require_no_old_copy(*repository));
   const repo::RestorePlan plan =
       TRY(repo::plan_restore(*repository, TRY(flags.target.target()), {},
                              flags.dry_run ? repo::Planning::kQuick : planning_for(flags.demand)));
@@ -271,6 +272,25 @@ std::map<std::string, Json> RepoChoice::ask_nodes(std::string_view operation, co
       answers[node.member.name] = *std::move(answer);
   }
   return answers;
+}
+
+Result<> RepoChoice::require_no_old_copy(repo::Repository& repository) const {
+  repo::Tally tally;
+  for (const auto& [node, status] : ask_nodes("status"))
+    tally.learn(status.value("repo_counts", Json::object()).value(repository.url(), std::uint64_t{0}));
+  TRY(repository.connect({}));
+  if (TRY(tally.is_current(repository.store(), {}))) return {};
+  return fail(
+      ErrorCode::kConflict,
+      "{} is an old copy of the repository, and lacks what the shard has stored since. Check the mount "
+      "or the address; to use it all the same, name it with --repo",
+      repository.url());
+}
+
+void RepoChoice::announce(std::string_view command, const Json& details) const {
+  Json arguments = details;
+  arguments.update({{"command", command}, {"second", second}});
+  (void)ask_nodes("repository.change", arguments);
 }
 
 Result<Config> second_of(const Config& config) {

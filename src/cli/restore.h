@@ -42,6 +42,10 @@ struct RepoChoice {
 
   void add_options(Command& command);
   [[nodiscard]] Result<Config> load() const;
+  // Fails if a node knows the repository to have got further than this place.
+  [[nodiscard]] Result<> require_no_old_copy(repo::Repository& repository) const;
+  // For a command that changes the repository without a node: has the nodes log it.
+  void announce(std::string_view command, const admin::Json& details = admin::Json::object()) const;
   // By name, the answers of those of the shard's nodes that give one. With --repo, none is asked.
   [[nodiscard]] std::map<std::string, admin::Json> ask_nodes(
       std::string_view operation, const admin::Json& arguments = admin::Json::object()) const;

@@ -74,6 +74,7 @@ def test_the_second_goes_with_another_first_only_on_an_operators_word(new_shard,
     node.run("backup", "init")
     pay(shard, 1)
     assert is_refused(node, "If this shard is a copy")
+    eventually("a claim is refused too", lambda: "If this shard is a copy" in node.refusal("backup", "claim"))
 
     node.run("backup", "init", "--second")
     await_second(node)

@@ -63,6 +63,23 @@ TEST(Archive, AQuietShardMarksItsEndSoThatALostLastChunkShows) {
   EXPECT_TRUE(fails_with(shard.plan(), ErrorCode::kCorrupt));
 }
 
+TEST(Archive, CallsNoLogArchivedWhoseLossWouldPassForItsEnd) {
+  Shard shard;
+  shard.archiver.reset();
+  shard.archiver = Archiver::start(shard.repository, *shard.first.log, {.max_delay = 500ms});
+  ASSERT_TRUE(shard.archiver->archived().wait(shard.commit_many(1)));
+  shard.archiver.reset();
+  must(shard.repository->remove(chunks_in(shard.root()).back(), {}));
+  EXPECT_TRUE(fails_with(shard.plan(), ErrorCode::kCorrupt));
+}
+
+TEST(Archive, PassesOverAStreamOfWhichOnlyEmptyFoldersAreListed) {
+  Shard shard;
+  const StreamName hidden{shard.first.log->history().newest(), shard.archive_all(), StreamName::new_nonce()};
+  must(make_directories(shard.root() / hidden.batch_folder(hidden.first)));
+  EXPECT_TRUE(shard.plan({.timeline = {1}}));
+}
+
 TEST(Archive, HoldsOnlySavedLog) {
   Shard shard;
   const Lsn saved = shard.commit_many(20);

@@ -436,6 +436,29 @@ TEST(Schedule, DoesNotRepeatABackupThatWasCancelled) {
   EXPECT_THAT(must(list_backup_ids(*shard.repository, {})), ElementsAre(id));
 }
 
+TEST(Schedule, SpendsNoAttemptWhileItsCredentialsAreRefused) {
+  Shard shard;
+  shard.commit_many(20);
+  shard.archive_all();
+  std::atomic<bool> refused = false;
+  std::atomic<bool> changed = false;
+  const ArmedFault change("backup.after_plan", [&]() -> Result<> {
+    if (!changed.exchange(true)) refused = true;
+    return {};
+  });
+  const ArmedFault refusal("repo.store", [&]() -> Result<> {
+    return refused ? fail(ErrorCode::kDenied, "wrong secret") : Result<>();
+  });
+  const auto runner = shard.runner_on(shard.first);
+  Scheduler::Policy policy = fixed(yearly());
+  policy.schedule = [&, schedule = yearly()] { return refused = false, schedule; };
+  const Running<Scheduler> scheduler = Scheduler::start(shard.repository, *runner, policy);
+  EXPECT_TRUE(eventually([&] {
+    const auto backups = list_backups(*shard.repository, {});
+    return backups && std::ranges::count(*backups, BackupState::kComplete, &BackupInfo::state) == 1;
+  }));
+}
+
 TEST(Schedule, MakesEveryNthBackupFull) {
   Shard shard;
   shard.commit_many(20);

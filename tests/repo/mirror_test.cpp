@@ -13,6 +13,8 @@
 #include "repo/upkeep/expire.h"
 #include "repo/upkeep/inspection.h"
 #include "repo/upkeep/long_keep.h"
+#include "repo/upkeep/object_copy.h"
+#include "repo/upkeep/scheduler.h"
 
 namespace tideline::repo {
 namespace {
@@ -179,6 +181,11 @@ TEST_F(TwoRepositories, AKeptBackupOfAnAbandonedHistoryIsCopied) {
   ASSERT_TRUE(plan);
   EXPECT_EQ(plan->target, shard.listed("kept").end);
   EXPECT_TRUE(shard.restore_into(shard.dir.path() / "restored", *plan));
+  Progress progress;
+  const VerifyRequest request{.target = {.backup = "kept", .timeline = {1}},
+                              .restore = {.cache_bytes = 2 * kMiB},
+                              .work_dir = shard.dir.path() / "work"};
+  EXPECT_THAT(must(verify(second, request, progress, {})).problems, IsEmpty());
 }
 
 TEST_F(TwoRepositories, APinOnAnAbandonedHistorySparesTheNewOne) {
@@ -323,6 +330,92 @@ TEST_F(TwoRepositories, TheLossOfAnAbandonedBackupsLogIsNoticed) {
   must(first->remove(
       must(must(ArchiveIndex::open_timeline(*first, 1, {})).covering(Lsn(busy.end.offset() - 1)))->key, {}));
   EXPECT_TRUE(is_broken());
+}
+
+TEST_F(TwoRepositories, ATurnThatIsTakenAgainGetsAnotherId) {
+  add_second();
+  const auto runner = shard.runner_on(shard.first);
+  const ScheduleOptions yearly{.every = 24h * 365, .at = (wall_now() - 24h).time_since_epoch()};
+  for (const char* by_hand : {"a", "b"}) {
+    {
+      const Running<Scheduler> scheduler = Scheduler::start(
+          first, *runner,
+          {[&] { return yearly; }, [](const std::stop_token&) { return std::optional<Keep>(); }, second});
+      ASSERT_TRUE(eventually([&] {
+        return std::ranges::any_of(must(list_backups(*first, {})), [](const BackupInfo& backup) {
+          return backup.scheduled() && backup.state == BackupState::kComplete;
+        });
+      }));
+    }
+    take(shard, by_hand);
+    EXPECT_TRUE(catch_up());
+    must(expire(*first, 1, false, {}));
+  }
+  EXPECT_EQ(in_second().size(), 4U);
+}
+
+TEST_F(TwoRepositories, ACopyTakesOverNoPieceOfANamesake) {
+  add_second();
+  take(shard, "a");
+  {
+    const ArmedFault cut = failing("copy.before_manifest");
+    EXPECT_FALSE(catch_up());
+  }
+  for (const std::string& key : keys_in(far, "backups/a/")) {
+    if (!key.contains("/pages/") && !key.ends_with(BackupFolder::kCopyOf)) must(second->remove(key, {}));
+  }
+  must(remove_tree(shard.root() / "backups/a"));
+  take(shard, "a");
+  EXPECT_TRUE(fails_with(catch_up(), ErrorCode::kConflict));
+  must(expire(*second, 1, false, {}));
+  must(catch_up());
+  EXPECT_TRUE(second_restores("a"));
+}
+
+TEST_F(TwoRepositories, ACopyPutsNoPieceBesideThoseOfARunningNamesake) {
+  add_second();
+  take(shard, "a");
+  must(catch_up());
+  must(remove_tree(shard.root() / "backups/a"));
+  const auto runner = shard.runner_on(shard.first);
+  const Gate planned("backup.after_plan");
+  must(runner->start({.id = "a"}));
+  planned.await_visitor();
+  EXPECT_FALSE(ObjectCopy(*second, *first, nullptr, {}).copy_backup("a"));
+  EXPECT_THAT(keys_in(shard.root(), "backups/a/pages/"), IsEmpty());
+}
+
+TEST_F(TwoRepositories, AnExpiryThatStalledThroughARollbackTakesNothing) {
+  take(shard, "a");
+  const Gate decided("expire.before_marks");
+  std::jthread expiry;
+  abandon([&] {
+    take(shard, "abandoned");
+    expiry =
+        std::jthread([&] { EXPECT_TRUE(fails_with(expire(*first, 1, false, {}), ErrorCode::kConflict)); });
+    decided.await_visitor();
+  });
+  shard.commit_many(5);
+  const Lsn end = shard.archive_all();
+  decided.open();
+  expiry.join();
+  EXPECT_TRUE(shard.restores({.backup = "a"}, end));
+}
+
+TEST_F(TwoRepositories, ANewOneRefusesATimeThatWasGivenUp) {
+  take(shard, "a");
+  WallTime given_up;
+  abandon([&] {
+    shard.commit_many(5);
+    shard.archive_all();
+    given_up = wall_now();
+  });
+  take(shard, "b");
+  add_second();
+  must(catch_up());
+  shard.repository = second;
+  EXPECT_TRUE(fails_with(shard.plan({.time = given_up}), ErrorCode::kInvalid));
+  EXPECT_TRUE(shard.plan({.time = given_up, .timeline = {2}}));
 }
 
 TEST_F(TwoRepositories, TheSecondMayBeUnderObjectLock) {

@@ -87,6 +87,19 @@ TEST(S3, RetriesOverloadAndABrokenReply) {
   EXPECT_EQ(blob.view(), "whole");
 }
 
+TEST(S3, RetriesATemporaryRedirect) {
+  const ScriptedServer server(
+      {reply(307, "<Error><Code>TemporaryRedirect</Code></Error>"), reply(200, "whole")});
+  Blob blob;
+  EXPECT_TRUE(server.store(2)->get("key", blob, {}));
+}
+
+TEST(S3, TakesATokenThatMustBeRefreshedForAMatterOfCredentials) {
+  const ScriptedServer server({reply(400, "<Error><Code>TokenRefreshRequired</Code></Error>")});
+  Blob blob;
+  EXPECT_TRUE(fails_with(server.store(1)->get("key", blob, {}), ErrorCode::kDenied));
+}
+
 TEST(S3, RetriesSilence) {
   constexpr int kAttempts = 20;  // On a slow machine a reply may seem silent too.
   std::vector<std::string> replies(kAttempts, reply(200, "whole"));

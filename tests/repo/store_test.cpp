@@ -55,6 +55,20 @@ TEST_P(AnyStore, KeepsObjectsOfEverySizeAndNeverOverwrites) {
   }
 }
 
+TEST(HungFolder, EndsEachCallAndStoresNothingThatWasGivenUp) {
+  const ScratchDir dir;
+  const auto store = open_folder_store(dir.path(), Urgency::kBulk, 300ms);
+  must(open_folder_store(dir.path(), Urgency::kBulk)->create({}));
+  {
+    const Gate hang("repo.store");
+    EXPECT_TRUE(fails_with(store->put("key", Blob("contents"), {}), ErrorCode::kUnavailable));
+    EXPECT_TRUE(store->hangs());
+  }
+  ASSERT_TRUE(eventually([] { return !has_abandoned_calls(); }));
+  EXPECT_FALSE(store->hangs());
+  EXPECT_FALSE(path_exists(dir.path() / "key"));
+}
+
 TEST_P(AnyStore, GivesARangeAsFarAsTheObjectReaches) {
   const Bytes contents = random_bytes(20'000);
   must(store->put("a/full", Blob(contents), {}));

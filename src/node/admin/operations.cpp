@@ -124,6 +124,9 @@ Json json_of_session(const sql::SessionInfo& session) {
           {"holds_back_cleanup", session.holds_snapshot}};
 }
 
+// The command does the work itself.
+Result<Json> only_log(Node& /*node*/, const Json& /*given*/, Stop /*stop*/) { return Json::object(); }
+
 Result<Json> list_sessions(Node& node, const Json& /*given*/, Stop /*stop*/) {
   Json sessions = Json::array();
   for (const sql::SessionInfo& session : node.sessions()) sessions.push_back(json_of_session(session));
@@ -227,6 +230,7 @@ constexpr auto kOperations = std::to_array<Entry>({
   {"describe", Kind::kRead, describe},
   {"settings.show", Kind::kRead, show_settings},
   {"settings.change", Kind::kLongWork, change_settings},
+  {"repository.change", Kind::kChange, only_log},
   {"commits", Kind::kRead, describe_commits},
   {"sessions.list", Kind::kRead, list_sessions},
   {"sessions.kill", Kind::kChange, kill_session},

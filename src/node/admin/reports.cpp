@@ -214,6 +214,7 @@ Json json_of(const NodeStatus& status) {
       {"second_repo", status.second_repo ? second_repo_of(*status.second_repo) : Json()},
       {"expiry_error", text_or_null(status.expiry_error)},
       {"repo_error", text_or_null(status.repository_error)},
+      {"repo_counts", status.repository_counts},
       {"last_repo", last_repo_of(status)},
       {"repo_coverage", status.repository ? json_of(status.repository->coverage) : Json()},
       {"repo_losses", status.repository ? json_of(status.repository->losses) : Json()},

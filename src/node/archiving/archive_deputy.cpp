@@ -19,6 +19,7 @@ Result<> consider(Storage& storage, RepositoryLink& link, WhichRepo which, const
   if ((offer.type != kArchiveOffer && offer.type != kSecondArchiveOffer) || !in.ok())
     return fail(ErrorCode::kCorrupt, "malformed offer to archive");
   if (timeline != log.history().newest()) return fail(ErrorCode::kConflict, "it follows another timeline");
+  TRY(link.require_no_hang());
   if (which == WhichRepo::kSecond) {
     if (!link.second() || in.rest() != link.second()->url())
       return fail(ErrorCode::kInvalid, "it has another `second_repo`");
@@ -43,6 +44,7 @@ Result<> deputise(Storage& storage, Links& links, RepositoryLink& link, PeerConn
   TRY(primary.send(offer.type, {}, deadline()));
   for (std::optional<ArchiveWork> work;;) {
     const Message ask = TRY(primary.receive(deadline()));
+    TRY(link.require_no_hang());  // Copies to the second need the first too.
     if (!work) work.emplace(storage, links, link, which, repo::Archiver::IfAbsent::kWait);
     TRY(primary.send(kArchiveAsk, work->ask(Decoder(ask.payload).get<Lsn>()).encode(), deadline()));
   }

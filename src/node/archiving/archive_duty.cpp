@@ -171,7 +171,8 @@ Result<> ArchiveDuty::check_on_holder(const std::stop_token& stop) {
     delay = own_delay();
     // A new holder that has not failed yet is no news.
     if (!report.failure.empty() || report.archived > Lsn()) failure_ = report.failure;
-    if (report.copies.lacking != CopyReport::kUnknown) copies_ = report.copies;
+    // That backups are lacking stands until a look shows otherwise. That none is does not.
+    if (report.copies.lacking != CopyReport::kUnknown || copies_.lacking == 0) copies_ = report.copies;
     if (!report.copies.failure.empty()) copies_.failure = report.copies.failure;
   }
   // Filling one repository from the other may take days, and must not drive the duty onto the primary.

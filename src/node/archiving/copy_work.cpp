@@ -14,7 +14,10 @@ CopyWork::CopyWork(Links& links, History history)
 
 CopyReport CopyWork::report() const {
   const MutexLock lock(mutex_);
-  return report_;
+  CopyReport report = report_;
+  if (report.lacking == 0 && now() > looked_at_ + 10s + 2 * upkeep_interval(links_.config))
+    report.lacking = CopyReport::kUnknown;
+  return report;
 }
 
 void CopyWork::run(const std::stop_token& stop) {
@@ -25,10 +28,12 @@ void CopyWork::run(const std::stop_token& stop) {
     const MutexLock lock(mutex_);
     report_.lacking = backups;
     report_.lacking_since = since;
+    looked_at_ = now();
   };
   for (bool failed_before = false; !stop.stop_requested(); sleep_for(upkeep_interval(links_.config), stop)) {
     const std::size_t months = links_.settings.current().for_second().backup_keep_monthly;
     Result<> outcome = there.catch_up({months, leftover, on_lacking}, stop);
+    if (const MutexLock lock(mutex_); outcome) looked_at_ = now();
     if (Result<> returned = back.catch_up({.leftover = leftover}, stop); outcome)
       outcome = std::move(returned);
     // One failure may only be a meeting with expiry.

@@ -27,6 +27,7 @@ class CopyWork {
   const History history_;
   mutable Mutex mutex_;
   CopyReport report_ GUARDED_BY(mutex_);
+  Instant looked_at_ GUARDED_BY(mutex_);
   Task task_;
 };
 

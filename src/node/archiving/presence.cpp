@@ -38,6 +38,8 @@ repo::Presence::Primary pulsing_primary(Storage& storage, Links& links, LogSende
               },
           .archived = [&archiver] { return archiver.status().archived; },
           .log_end = [&log] { return log.end(); },
+          .all_have_moved = std::bind_front(&TallyKeeper::all_have_moved, &links.repo.tally_keeper()),
+          .settle = [] {},  // Only the first repository may say so, since the second may be new.
           .place = FolderIdentity::of_path(links.config.data_dir).value_or(FolderIdentity())};
 }
 
@@ -45,7 +47,6 @@ std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, R
                                                LogSender& sender, const ArchiveDuty& archiver,
                                                Service& service) {
   repo::Presence::Primary primary = pulsing_primary(storage, links, sender, archiver);
-  primary.all_have_moved = std::bind_front(&TallyKeeper::all_have_moved, &link.tally_keeper());
   primary.settle = [&link] { link.tally_keeper().home().settle(); };
   primary.oldest_log = std::bind_front(oldest_log_of_members, std::ref(storage), std::ref(links));
   primary.seen_before = storage.released() != Lsn()

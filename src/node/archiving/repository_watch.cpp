@@ -13,8 +13,6 @@ constexpr int kArchiveIntervalsBetweenLooks = 10;
 constexpr Duration kLongestGap = 1min;
 constexpr int kTicksBetweenMendings = 10;
 constexpr int kStandbysLookLessOften = 3;
-// At the default interval, that passes over a week's archive at peak in four hours.
-constexpr std::int64_t kListingsForEachLook = 24;
 
 }  // namespace
 
@@ -26,6 +24,10 @@ RepositoryWatch::RepositoryWatch(Storage& storage, Standing& standing, Links& li
       link_(link),
       options_(repository_options(links.config)),
       task_(start_task("repo-watch", [this](const std::stop_token& stop) { watch(stop); })) {}
+
+Duration RepositoryWatch::gap_between_looks(const Config& config) {
+  return std::clamp<Duration>(config.archive_interval * kArchiveIntervalsBetweenLooks, kTick, kLongestGap);
+}
 
 // They are used once the old ones fail.
 void RepositoryWatch::reload(const Config& config) {
@@ -49,11 +51,16 @@ void RepositoryWatch::describe(NodeStatus& status) const {
   const std::scoped_lock lock(mutex_);
   if (status.state == NodeState::kPrimary) status.repository = inspection_;
   status.repository_error = error_;
+  status.lacks_second_repo = lacks_second_;
+  if (!links_.joined) return;
+  status.repository_counts = {{config_.repo, link_.tally_keeper().tally()->known()},
+                              {config_.second_repo, link_.tally_keeper().tally_of_second()->known()}};
+  status.repository_counts.erase("");
 }
 
 void RepositoryWatch::watch(const std::stop_token& stop) {
   if (config_.repo.empty()) return;
-  const Duration gap = std::min(config_.archive_interval * kArchiveIntervalsBetweenLooks, kLongestGap);
+  const Duration gap = gap_between_looks(config_);
   repo::Inspector inspector;
   NodeState looked_as = NodeState::kCatchingUp;
   std::uint64_t ticks_without_archive = 0;
@@ -79,12 +86,20 @@ void RepositoryWatch::watch(const std::stop_token& stop) {
       if (!repository_) {
         repository_ = TRY(repo::Repository::open(options(), link_.tally_keeper().tally()));
       }
+      if (config_.second_repo.empty()) {
+        const std::vector<repo::Pin> pins = TRY(repo::named_pins(*repository_, stop));
+        const std::scoped_lock lock(mutex_);
+        lacks_second_ = std::ranges::any_of(pins, &repo::Pin::is_for_other);
+      }
       if (leads) return inspect(inspector, stop);
       TRY(repo::check_writable(*repository_, stop));
       return refill(*repository_, Lsn(), stop);
     }();
     if (looked) last_place_.confirm();
-    if (!looked) repository_.reset();
+    // One that hangs limits the threads that it leaves behind.
+    if (!looked && repository_ && !repository_->store().hangs()) repository_.reset();
+    // After a new mount, only another call shows that the hang is over.
+    if (looked && !link_.require_no_hang()) (void)link_.repository()->connect(stop);
     if (!looked && looked.error().code == ErrorCode::kStopped) continue;
     due = now() + (!looked ? std::min<Duration>(gap, 2s) : leads ? gap : gap * kStandbysLookLessOften);
     const std::scoped_lock lock(mutex_);

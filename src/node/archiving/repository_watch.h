@@ -13,6 +13,10 @@ namespace tideline {
 // A standby also tries whether it could archive.
 class RepositoryWatch {
  public:
+  // At the default interval, that passes over a week's archive at peak in four hours.
+  static constexpr std::int64_t kListingsForEachLook = 24;
+  [[nodiscard]] static Duration gap_between_looks(const Config& config);
+
   explicit RepositoryWatch(Storage& storage, Standing& standing, Links& links, RepositoryLink& link);
 
   void reload(const Config& config);
@@ -35,10 +39,11 @@ class RepositoryWatch {
   // anew.
   std::shared_ptr<repo::Repository> repository_;
   Lsn archived_at_last_look_;
-  mutable Mutex mutex_;  // Guards the next three.
+  mutable Mutex mutex_;  // Guards the next four.
   repo::RepositoryOptions options_;
   std::optional<repo::Inspection> inspection_;
   std::string error_;
+  bool lacks_second_ = false;
   Task task_;
 };
 

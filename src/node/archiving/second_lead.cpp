@@ -42,11 +42,13 @@ SecondRepoStatus SecondLead::status() const {
                           .delay = archive.delay};
   if (copies.lacking != CopyReport::kUnknown) status.backups_lacking = copies.lacking;
   if (status.backups_lacking > 0U) status.backup_delay = wall_now() - copies.lacking_since;
+  const SecondInspection::Report inspected = inspection_.report();
+  if (status.backups_lacking) *status.backups_lacking += inspected.broken_backups;
   const std::optional<Error> pulse_failure = presence_.failure();
   const MutexLock lock(mutex_);
   for (const std::string& error :
        {archive.failure ? founding_failure_ : "", archive.failure ? archive.failure->message : "",
-        pulse_failure ? pulse_failure->message : "", copies.failure, upkeep_failure_}) {
+        pulse_failure ? pulse_failure->message : "", copies.failure, upkeep_failure_, inspected.problem}) {
     if (status.error.empty()) status.error = error;
   }
   return status;

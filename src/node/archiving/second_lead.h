@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/archiving/archive_duty.h"
+#include "node/archiving/second_inspection.h"
 #include "node/parts/status.h"
 #include "repo/archive/presence.h"
 
@@ -38,6 +39,7 @@ class SecondLead {
 
   ArchiveDuty duty_;
   repo::Presence presence_;
+  SecondInspection inspection_{links_};
   Task task_;
 };
 

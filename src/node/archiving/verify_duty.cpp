@@ -75,9 +75,14 @@ Result<> verify_now(Links& links, RepositoryLink& link, const std::stop_token& s
 }
 
 void run(Standing& standing, Links& links, RepositoryLink& link, const std::stop_token& stop) {
+  bool failed_before = false;
   for (std::size_t looks_overdue = 0; await_next_look(links, stop);) {
     const auto rank = links.joined && standing.view().serving() ? rank_of(links) : std::nullopt;
-    looks_overdue = rank && is_due(links, link, stop).value_or(false) ? looks_overdue + 1 : 0;
+    const Result<bool> due = rank ? is_due(links, link, stop) : false;
+    if (!std::exchange(failed_before, !due) && !due && !stop.stop_requested())
+      report_warning("verify.delayed", "{}", due.error().message);
+    if (!due) continue;
+    looks_overdue = *due ? looks_overdue + 1 : 0;
     if (!rank || looks_overdue <= 2 * *rank) continue;
     const std::stop_source ended;
     const OnStop on_stop(stop, [&] { ended.request_stop(); });

@@ -148,6 +148,13 @@ std::vector<Concern> concerns_about(const NodeStatus& status, const Config& conf
                         "Backups have settings, but none is taken without backup_at. Run: tideline settings "
                         "set backup_at=HH:MM"});
   }
+  if (status.lacks_second_repo) {
+    concerns.push_back(
+        {kBackupsUnscheduled,
+         fmt::format("{} has no second_repo, so the shard's second repository gets nothing while it leads. "
+                     "Put those settings in its file, and restart it; or release that repository's pin.",
+                     status.name)});
+  }
   if (status.state == NodeState::kPrimary && status.record && !status.read_only) {
     if (std::string weakness = weakness_of_copies(*status.record); !weakness.empty())
       concerns.push_back({kSingleCopy, std::move(weakness)});

@@ -111,6 +111,8 @@ struct NodeStatus {
   std::string expiry_error;                    // Why the last scheduled expiry failed, if it did.
   std::string repository_error;                // Why the last look failed, if it did.
   std::optional<LastPlace::Place> last_repository;
+  std::map<std::string, std::uint64_t> repository_counts;  // By URL; see repo::Tally.
+  bool lacks_second_repo = false;  // The shard has one, and this node's file does not.
   PageStatistics pages{};
   bool read_only = false;
   std::string fetch_error;  // See OriginLink::trouble().

@@ -15,7 +15,8 @@ Result<> RepositoryLink::open(const std::string& shard_id, RecordCache& records,
   };
   auto opened = TRY(repo::Repository::open(options_for(config_), tally_keeper_->tally()));
   std::shared_ptr<repo::Repository> second;
-  if (!config_.second_repo.empty()) second = TRY(repo::Repository::open(options_for(config_.for_second())));
+  if (!config_.second_repo.empty())
+    second = TRY(repo::Repository::open(options_for(config_.for_second()), tally_keeper_->tally_of_second()));
   if (second) {
     second->make_second_to(*opened, [first = url()](repo::Repository& self, const std::stop_token& stop) {
       return repo::require_paired(self, first, stop);
@@ -26,6 +27,11 @@ Result<> RepositoryLink::open(const std::string& shard_id, RecordCache& records,
   second_ = std::move(second);
   if (reloaded_) use_reloaded();
   return {};
+}
+
+Result<> RepositoryLink::require_no_hang() const {
+  if (!repository_ || !repository_->store().hangs()) return {};
+  return fail(ErrorCode::kUnavailable, "{} does not answer on {}", url(), config_.name);
 }
 
 void RepositoryLink::reload(const Config& from_file) {

@@ -19,7 +19,7 @@ class RepositoryLink {
   [[nodiscard]] const std::string& url() const { return config_.repo; }
   // The rest is for those who know that open() has returned. This is null if the shard has none.
   [[nodiscard]] const std::shared_ptr<repo::Repository>& repository() const { return repository_; }
-  // Null if it has no second one. Only the node that counts there knows its tally.
+  // Null if it has no second one.
   [[nodiscard]] const std::shared_ptr<repo::Repository>& second() const { return second_; }
   [[nodiscard]] const std::shared_ptr<repo::Repository>& one(WhichRepo which) const {
     return which == WhichRepo::kFirst ? repository_ : second_;
@@ -28,6 +28,8 @@ class RepositoryLink {
     return which == WhichRepo::kFirst ? second_ : repository_;
   }
   [[nodiscard]] TallyKeeper& tally_keeper() const { return *tally_keeper_; }
+  // Fails while the first one hangs for this node, which should then leave its work to another.
+  [[nodiscard]] Result<> require_no_hang() const;
 
  private:
   void use_reloaded() REQUIRES(reloading_);

@@ -28,7 +28,8 @@ TallyKeeper::TallyKeeper(const Config& config, RecordCache& records, Peers& peer
     : config_(config),
       records_(records),
       peers_(peers),
-      tally_(std::make_shared<repo::Tally>(std::bind_front(&TallyKeeper::ask_shard, this))) {
+      tally_(std::make_shared<repo::Tally>(std::bind_front(&TallyKeeper::ask_shard, this))),
+      tally_of_second_(std::make_shared<repo::Tally>(std::bind_front(&TallyKeeper::ask_shard, this))) {
   const Result<Bytes> stored = read_file(config_.data_dir / data_folder::kRepositoryTally);
   const Result<ByteView> payload = stored ? kFormat.open(*stored) : fail(stored.error());
   if (!payload && payload.error().code != ErrorCode::kNotFound) tally_->lose();
@@ -84,7 +85,9 @@ Bytes TallyKeeper::answer(bool leads_without_archive) const {
       .put(static_cast<std::uint8_t>(leads_without_archive && began_without_archive_))
       .put(home_.state())
       .put(seen.timeline)
-      .put(seen.before);
+      .put(seen.before)
+      .put_sized(config_.second_repo)
+      .put(tally_of_second_->known());
   return reply;
 }
 
@@ -95,6 +98,8 @@ Result<> TallyKeeper::ask(const Member& member, const std::stop_token& stop) {
   if (!in.finished() && in.get<std::uint8_t>() != 0) note_no_archive();
   if (!in.finished()) home_.hear(in.get<Home::State>());
   if (!in.finished()) hear_seen({in.get<Timeline>(), in.get<Lsn>()});
+  if (!in.finished() && in.get_sized() == config_.second_repo)
+    tally_of_second_->learn(in.get<std::uint64_t>());
   return {};
 }
 

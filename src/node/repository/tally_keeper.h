@@ -20,6 +20,8 @@ class TallyKeeper {
   TallyKeeper(const Config& config, RecordCache& records, Peers& peers);
 
   [[nodiscard]] const std::shared_ptr<repo::Tally>& tally() const { return tally_; }
+  // It is not stored, so a node that restarts learns it from the others.
+  [[nodiscard]] const std::shared_ptr<repo::Tally>& tally_of_second() const { return tally_of_second_; }
   // Before a node follows, since it may lead a moment later. Only its first leader is asked at once.
   [[nodiscard]] Result<> hear_from(const Member& leader, Timeline timeline, const std::stop_token& stop);
 
@@ -58,6 +60,7 @@ class TallyKeeper {
   RecordCache& records_;
   Peers& peers_;
   const std::shared_ptr<repo::Tally> tally_;
+  const std::shared_ptr<repo::Tally> tally_of_second_;
   Seen seen_earlier_;  // As heard before this node's restart.
   Home home_{config_.data_dir};
   std::atomic<bool> began_without_archive_ = false;

@@ -135,7 +135,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
     if (links_.repo.second())
       second_ =
           std::make_unique<SecondLead>(storage_, links_, *sender_, *archiver_, retention(WhichRepo::kSecond));
-    const repo::Scheduler::Policy policy{schedule, retention(WhichRepo::kFirst)};
+    const repo::Scheduler::Policy policy{schedule, retention(WhichRepo::kFirst), links_.repo.second()};
     scheduler_ =
         repo::Scheduler::start(links_.repo.repository(), *instance.backups(), policy,
                                std::bind_front(back_up_on_standby, std::ref(storage_), std::ref(links_)));

@@ -86,6 +86,14 @@ Result<History> load_history(Repository& repository, const StreamName& stream, c
   return fail(ErrorCode::kCorrupt, "{} is damaged: it is not that timeline's history", stream.history_key());
 }
 
+// A bucket may go on listing a folder whose objects it only hides.
+Result<bool> has_chunks(Repository& repository, const StreamName& stream, const std::stop_token& stop) {
+  for (const std::string& batch : TRY(repository.list(stream.folder(), stop)).folders) {
+    if (!TRY(repository.list(stream.folder() + '/' + batch, stop)).objects.empty()) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool Claim::allows(const History& other) const {
@@ -142,7 +150,7 @@ Result<ArchiveIndex> ArchiveIndex::open_timeline(Repository& repository, std::ui
     // A crash can leave a bare folder. But chunks without their history must not make an older
     // timeline pass for the newest.
     if (!history && history.error().code == ErrorCode::kNotFound) {
-      if (TRY(repository.list(stream.folder(), stop)).folders.empty()) continue;
+      if (!TRY(has_chunks(repository, stream, stop))) continue;
       history = load_history(repository, stream, stop);
     }
     chosen = TRY(std::move(history));

@@ -89,7 +89,7 @@ class StreamArchiver final : public Archiver {
     }
     if (!persist(stop, [&] { return find_start(stop); })) return;
     if (!persist(stop, [&] { return begin_stream(stop); })) return;
-    archived_.raise(next_);
+    stored_.raise(next_);
     if (follower_) follower_->on_archived(next_);
     const Task marker = start_task("archive-end", [&](const std::stop_token&) { mark_ends(stop); });
     std::list<Slot> slots;
@@ -209,7 +209,8 @@ class StreamArchiver final : public Archiver {
     if (!stored) return;
     if (follower_) follower_->on_stored(records, cut.start);
     finish_upload(cut.start + records.size(), slot);
-    if (follower_) follower_->on_archived(archived_.get());
+    archived_.raise(cut.confirmed);
+    if (follower_) follower_->on_archived(stored_.get());
   }
 
   std::optional<Cut> cut_chunk(Blob& records, const std::stop_token& stop) {
@@ -226,7 +227,7 @@ class StreamArchiver final : public Archiver {
       chunks_cut_ = hidden_markers_ = 0;
     }
     if (chunks_cut_++ % options_.chunks_in_batch == 0) batch_ = next_;
-    Cut cut{next_, archived_.get(), stream_.batch_folder(batch_), finder_->keys_for(records.view(), next_)};
+    Cut cut{next_, stored_.get(), stream_.batch_folder(batch_), finder_->keys_for(records.view(), next_)};
     next_ = next_ + records.size();
     const std::lock_guard lock(mutex_);
     uploads_[next_] = {uncut_since_.value_or(cut_at)};
@@ -256,28 +257,29 @@ class StreamArchiver final : public Archiver {
   // show as a gap and not as an earlier end.
   void mark_ends(const std::stop_token& stop) {
     std::string previous;
-    for (Lsn seen; archived_.wait(seen + 1, kNever, stop) && !stop.stop_requested();) {
-      const bool wanted = !await_quiet(stop);
-      seen = archived_.get();
-      if (!wanted && log_.saved().get() > seen) continue;
+    for (Instant next_due; stored_.wait(marked_.get() + 1, kNever, stop) && !stop.stop_requested();) {
+      rest_until(next_due, stop);
+      next_due = now() + options_.max_delay / 2;
       std::unique_lock lock(mutex_);
-      const std::string key = stream_.end_key(seen);
+      const Lsn end = stored_.get();
+      const std::string key = stream_.end_key(end);
       lock.unlock();
       if (!persist(stop, [&] { return repository_->put(key, {}, stop); })) return;
+      archived_.raise(end);
       if (!previous.empty() && repository_->tidy({&previous, 1}, stop) != Removal::kGone) ++hidden_markers_;
       previous = key;
-      marked_.raise(seen);
+      marked_.raise(end);
     }
   }
 
-  // False if drain() does not want to wait.
-  bool await_quiet(const std::stop_token& stop) {
+  // Unless drain() does not want to wait.
+  void rest_until(Instant due, const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    if (wanted_ > marked_.get()) return false;
+    if (wanted_ > marked_.get() || now() >= due) return;
     std::stop_source settling = settling_ = {};
     lock.unlock();
     const OnStop on_stop(stop, [&] { settling.request_stop(); });
-    return sleep_for(options_.max_delay, settling.get_token());
+    sleep_for(due - now(), settling.get_token());
   }
 
   void finish_upload(Lsn end, Slot& slot) {
@@ -287,8 +289,8 @@ class StreamArchiver final : public Archiver {
     uploads_[end].done = true;
     for (auto first = uploads_.begin(); first != uploads_.end() && first->second.done;
          first = uploads_.erase(first)) {
-      log_bytes_ += first->first.bytes_since(archived_.get());
-      archived_.raise(first->first);
+      log_bytes_ += first->first.bytes_since(stored_.get());
+      stored_.raise(first->first);
     }
   }
 
@@ -298,7 +300,8 @@ class StreamArchiver final : public Archiver {
   const History history_;
   const std::shared_ptr<Leftover> leftover_;
   const std::shared_ptr<ArchiveFollower> follower_;
-  Watermark archived_;
+  Watermark stored_;    // Without a hole.
+  Watermark archived_;  // And confirmed by another object, so that no single loss makes it pass for the end.
   std::atomic<bool> found_log_ = false;            // In the repository, at the start.
   Watermark marked_;                               // By an end marker.
   std::atomic<std::uint64_t> hidden_markers_ = 0;  // Outdated in this stream, but kept by the bucket.

@@ -13,6 +13,7 @@ constexpr const char* kLandmarksFolder = "landmarks";
 constexpr std::uint64_t kRestorePoint = 1;
 constexpr std::uint64_t kClockStep = 2;
 constexpr std::uint64_t kClockFellBehind = 3;  // 0.4.0 stores one beside some steps.
+constexpr std::uint64_t kGivenUp = 4;
 
 bool is_step(std::uint64_t kind) { return kind == kClockStep || kind == kClockFellBehind; }
 
@@ -28,6 +29,10 @@ std::string key_of(const History& history, Lsn position, std::uint64_t kind, std
 
 std::string Landmarks::ClockStep::key(const History& history) const {
   return key_of(history, start, kClockStep, micros_of(from), micros_of(to));
+}
+
+std::string Landmarks::GivenUp::key(const History& history) const {
+  return key_of(history, fork, kGivenUp, micros_of(first), micros_of(last));
 }
 
 Result<Landmarks> Landmarks::read(Repository& repository, const History& history,
@@ -47,20 +52,26 @@ void Landmarks::add(std::string_view key, const History& history) {
   if (kind == kRestorePoint) {
     restore_points.insert(std::ranges::upper_bound(restore_points, position, {}, &RestorePoint::start),
                           {position, first});
+  } else if (kind == kGivenUp) {
+    given_up.push_back({position, time_of(first), time_of(second)});
   } else if (is_step(kind)) {
     clock_steps.insert(std::ranges::upper_bound(clock_steps, position, {}, &ClockStep::start),
                        {position, time_of(first), time_of(second)});
   }
 }
 
-Result<> Landmarks::copy_steps(Repository& from, Repository& to, const History& history,
+Result<> Landmarks::copy_times(Repository& from, Repository& to, const History& history,
                                const std::stop_token& stop) {
-  std::set<std::string> keys;
-  for (const Landmarks all = TRY(read(from, history, stop)); const ClockStep& step : all.clock_steps)
-    keys.insert(step.key(history));
+  const auto keys_in = [&](Repository& repository) -> Result<std::set<std::string>> {
+    const Landmarks all = TRY(read(repository, history, stop));
+    std::set<std::string> keys;
+    for (const ClockStep& step : all.clock_steps) keys.insert(step.key(history));
+    for (const GivenUp& span : all.given_up) keys.insert(span.key(history));
+    return keys;
+  };
+  std::set<std::string> keys = TRY(keys_in(from));
   if (keys.empty()) return {};
-  for (const Landmarks held = TRY(read(to, history, stop)); const ClockStep& step : held.clock_steps)
-    keys.erase(step.key(history));
+  for (const std::string& key : TRY(keys_in(to))) keys.erase(key);
   for (const std::string& key : keys) TRY(to.put(key, {}, stop));
   return {};
 }

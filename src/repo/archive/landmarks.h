@@ -29,14 +29,23 @@ struct Landmarks {
 
     [[nodiscard]] std::string key(const History& history) const;
   };
+  // Commits with times from `first` to `last` once followed `fork`. For a repository that lacks that log.
+  struct GivenUp {
+    Lsn fork;
+    WallTime first;
+    WallTime last;
+
+    [[nodiscard]] std::string key(const History& history) const;
+  };
+  std::vector<GivenUp> given_up;
   std::vector<RestorePoint> restore_points;  // Both are in log order.
   std::vector<ClockStep> clock_steps;
 
   static Result<Landmarks> read(Repository& repository, const History& history, const std::stop_token& stop);
   // Ignores one that is off that history.
   void add(std::string_view key, const History& history);
-  // Those that a primary saw itself cannot be found again in the log.
-  static Result<> copy_steps(Repository& from, Repository& to, const History& history,
+  // Those about times, which cannot all be found again in the log.
+  static Result<> copy_times(Repository& from, Repository& to, const History& history,
                              const std::stop_token& stop);
   // `time` is the log's at that position, or zero. A step stays until the log has passed the time that it
   // left.

@@ -63,8 +63,12 @@ class PulseTree {
     for (std::size_t level = levels_; level-- > 0;) {
       const std::string key = key_of(level, path[level], path[level + 1]);
       const bool is_pulse = level + 1 == levels_;
-      if (is_pulse || !TRY(repository_.store().has(key, stop_)))
-        TRY(repository_.put(key, is_pulse ? pulse.encode() : Bytes(), stop_));
+      if (Blob scratch; is_pulse) {
+        // In frames, which shuts out the expiry of 0.4.0. That heeds neither kept backups nor pins.
+        TRY(repository_.put(key, pulse.encode(), scratch, stop_));
+      } else if (!TRY(repository_.store().has(key, stop_))) {
+        TRY(repository_.put(key, {}, stop_));
+      }
     }
     TRY(prune(0, "", timeline, path));
     if (levels_ > 1 || removal_ == Removal::kGone) return {};

@@ -176,6 +176,9 @@ Result<Outcome> BackupJob::attempt() {
   const auto earlier = TRY(folder_.plan());
   // They were read before the start that a new plan would choose.
   if (has_pieces && !earlier) return fail(ErrorCode::kConflict, "it was given up while its node was stalled");
+  // A copy that this misses will see the lease.
+  if (!earlier && TRY(folder_.contents()).is_copy)
+    return fail(ErrorCode::kConflict, "a backup of that name is on its way from the other repository");
   const BackupPlan plan = earlier ? *earlier : TRY(begin());
   TRY(fault_point("backup.after_plan"));
   const Outcome manifest = TRY(copy(plan));

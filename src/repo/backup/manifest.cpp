@@ -156,6 +156,7 @@ Result<BackupFolder::Contents> BackupFolder::contents() const {
     contents.has_piece_list |= object.name.starts_with(kPieceListPrefix);
     contents.has_outcome |= object.name == kOutcome;
     contents.kept_by_hand |= object.name == kKept;
+    contents.is_copy |= object.name == kCopyOf;
     contents.expired |= object.name == kExpired;
   }
   contents.expired &= !contents.has_plan;
@@ -219,7 +220,7 @@ bool BackupFolder::names_own_object(std::string_view key) {
   if (name.starts_with(kPieceListPrefix))
     return numbers_in<1>(name.substr(kPieceListPrefix.size())).has_value();
   return name == kPlan || name == kOutcome || name == kExpired || name == kExact || name == kKept ||
-         LeaseName::parse(name);
+         name == kCopyOf || LeaseName::parse(name);
 }
 
 Result<std::vector<Listing::Object>> BackupFolder::own_objects() const {

@@ -109,6 +109,7 @@ class BackupFolder {
   static constexpr const char* kPages = "pages";
   static constexpr const char* kExact = "exact";
   static constexpr const char* kKept = "kept";
+  static constexpr const char* kCopyOf = "copy-of";  // A copy's plan, from before its first piece.
 
   struct Contents {
     std::optional<LeaseName> lease;  // The latest.
@@ -118,6 +119,7 @@ class BackupFolder {
     bool has_piece_list = false;
     bool has_outcome = false;
     bool kept_by_hand = false;
+    bool is_copy = false;
     // The mark alone is not enough: it also reaches a copy of the repository that is sent no removals.
     bool expired = false;
   };

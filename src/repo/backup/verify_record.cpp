@@ -18,9 +18,36 @@ namespace {
 using nlohmann::json;
 
 constexpr const char* kFindingsFolder = "findings";
+constexpr std::string_view kReportTitle = "Tideline verify report";
 
 std::string with_checksum(std::string_view text) {
   return fmt::format("{}crc32c: {:08x}\n", text, crc32c(text));
+}
+
+bool report_is_intact(std::string_view report) {
+  const std::size_t last_line = with_checksum({}).size();
+  return report.size() >= last_line && with_checksum(report.substr(0, report.size() - last_line)) == report;
+}
+
+Result<> store_text(Repository& repository, const std::string& key, std::string_view text,
+                    const std::stop_token& stop) {
+  return repository.is_encrypted() ? repository.put(key, text, stop)
+                                   : repository.put_plain(key, Blob(text), stop);
+}
+
+struct StoredText {
+  std::string text;
+  bool authentic;
+};
+
+// `opening` tells the plain ones of 0.5.0 from those that are sealed.
+Result<StoredText> load_text(Repository& repository, const std::string& key, std::string_view opening,
+                             const std::stop_token& stop) {
+  Blob plain;
+  TRY(repository.get_plain(key, plain, stop));
+  if (!repository.is_encrypted() || plain.view().starts_with(opening))
+    return StoredText{std::string(plain.view()), !repository.is_encrypted()};
+  return StoredText{TRY(repository.get(key, stop)), true};
 }
 
 WallTime time_in(std::string_view report) {
@@ -97,13 +124,12 @@ Result<std::vector<Finding>> read_findings(Repository& repository, const std::st
   std::vector<Finding> findings;
   for (const auto& [name, bytes] : TRY(repository.list(kFindingsFolder, stop)).objects) {
     const std::string key = fmt::format("{}/{}", kFindingsFolder, name);
-    Blob contents;
-    const auto read = repository.get_plain(key, contents, stop);
+    const auto read = load_text(repository, key, "{", stop);
     if (!read && read.error().code == ErrorCode::kNotFound) continue;
     // Else it is damaged, or another user's.
     if (read || (read.error().code != ErrorCode::kIo && read.error().code != ErrorCode::kCorrupt)) TRY(read);
     findings.push_back({key, fmt::format("{}/{}.txt", kReportsFolder, name.substr(0, name.rfind('-'))),
-                        decode_failed(contents.view())});
+                        decode_failed(read ? read->text : "")});
   }
   return findings;
 }
@@ -135,14 +161,14 @@ Result<std::string> store_verification(Repository& repository, const Verificatio
                                        const std::stop_token& stop) {
   const std::string name = fmt::format("{}-{}", time_name(record.time), random_hex(3));
   std::string text =
-      fmt::format("Tideline verify report, version 1\ntime: {}\nresult: {}\n{}", format_time(record.time),
+      fmt::format("{}, version 1\ntime: {}\nresult: {}\n{}", kReportTitle, format_time(record.time),
                   record.passed ? "passed" : "FAILED", record.details);
   TRY(repository.prepare(stop));
   for (const Check& check : record.checks) {
     text += fmt::format("check: {}: {}\n", check.describe(), check.passed ? "passed" : "FAILED");
     if (check.passed) continue;
     const std::string key = fmt::format("{}/{}-{}", kFindingsFolder, name, std::to_underlying(check.kind));
-    TRY(repository.put_plain(key, Blob(encode(check)), stop));
+    TRY(store_text(repository, key, encode(check), stop));
   }
   for (const Finding& finding : record.earlier) {
     const auto covers = [&](const Check& check) { return check.covers(finding.check); };
@@ -152,22 +178,15 @@ Result<std::string> store_verification(Repository& repository, const Verificatio
       text += fmt::format("still failed: {}; see {}\n", finding.check.describe(), finding.report);
   }
   const std::string key = fmt::format("{}/{}.txt", kReportsFolder, name);
-  TRY(repository.put_plain(key, Blob(with_checksum(text)), stop));
+  TRY(store_text(repository, key, with_checksum(text), stop));
   return key;
-}
-
-bool report_is_intact(std::string_view report) {
-  const std::size_t last_line = with_checksum({}).size();
-  return report.size() >= last_line && with_checksum(report.substr(0, report.size() - last_line)) == report;
 }
 
 Result<Verification> read_verification(Repository& repository, const std::string& key,
                                        const std::stop_token& stop) {
-  Blob contents;
-  TRY(repository.store().get(key, contents, stop));
-  const ByteView text = contents.view();
+  const auto [text, authentic] = TRY(load_text(repository, key, kReportTitle, stop));
   if (!report_is_intact(text)) return fail(ErrorCode::kCorrupt, "{} is damaged: wrong checksum", key);
-  return Verification{key, time_in(text), text.contains("\nresult: passed\n"), std::string(text)};
+  return Verification{key, time_in(text), text.contains("\nresult: passed\n"), text, authentic};
 }
 
 Result<std::optional<Verification>> last_verification(Repository& repository, const std::stop_token& stop) {
@@ -192,6 +211,7 @@ Result<std::optional<Verification>> last_verification(Repository& repository, co
     if (!last || report.time > last->time) last = std::move(report);
     last_second = second;
   }
+  if (last && last->passed && !last->authentic) return std::nullopt;  // Anyone could have written it.
   return last;
 }
 

@@ -1,5 +1,5 @@
-// What verifications leave in the repository. Both kinds are plain text, for auditors without the key, and so
-// hold nothing of the data:
+// What verifications leave in the repository. Both kinds hold nothing of the data, and are plain text unless
+// the repository is encrypted:
 //
 //   reports/<time>-<random>.txt    One for each verification.
 //   findings/<report's name>-<n>   One for each check that failed, until the same has been checked again.
@@ -62,14 +62,13 @@ struct VerificationRecord {
 [[nodiscard]] Result<std::string> store_verification(Repository& repository, const VerificationRecord& record,
                                                      const std::stop_token& stop);
 
-[[nodiscard]] bool report_is_intact(std::string_view report);
-
 // What a stored report says.
 struct Verification {
   std::string key;
   WallTime time;
   bool passed = false;
   std::string text;
+  bool authentic = true;  // Not if an encrypted repository has it as plain text, as 0.5.0 wrote it.
 };
 [[nodiscard]] Result<Verification> read_verification(Repository& repository, const std::string& key,
                                                      const std::stop_token& stop);

@@ -97,7 +97,22 @@ class Planner {
         plan_.warnings.push_back(fmt::format("another history has this target too: {}", other.describe()));
       }
     }
+    if (target && target_.time) TRY(require_not_given_up(*target_.time, *target));
     return target;
+  }
+
+  // For histories that only the other repository holds.
+  Result<> require_not_given_up(WallTime time, Lsn target) {
+    for (const Landmarks::GivenUp& span :
+         TRY(Landmarks::read(repository_, archive_.history(), stop_)).given_up) {
+      if (span.first > time || span.last <= TRY(log_.last_time(target))) continue;
+      return fail(
+          ErrorCode::kInvalid,
+          "at {} the shard held commits that it gave up from {} on, and that this repository lacks. Add "
+          "--timeline {} for the shard without them",
+          format_time(time), span.fork, name_of(archive_.history().newest()));
+    }
+    return {};
   }
 
   Result<bool> may_mean(AbandonedHistory& other, const Result<Lsn>& target) {

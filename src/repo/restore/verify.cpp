@@ -183,14 +183,13 @@ class Verifier {
   }
 
   Result<> read_object(const std::string& key, Blob& contents, Blob& scratch) {
-    const bool is_report = key.starts_with(kReportsFolder);
-    auto read = is_report ? repository_->get_plain(key, contents, stop_)
-                          : repository_->get(key, contents, scratch, stop_);
+    auto read = [&]() -> Result<> {
+      if (!key.starts_with(kReportsFolder)) return repository_->get(key, contents, scratch, stop_);
+      TRY(read_verification(*repository_, key, stop_));
+      return {};
+    }();
     // A lease, or something that expiry has just taken. What must exist is checked afterwards.
     if (!read && read.error().code == ErrorCode::kNotFound) return {};
-    if (read && is_report && !report_is_intact(contents.view())) {
-      return fail(ErrorCode::kCorrupt, "{} is damaged: wrong checksum", key);
-    }
     return read;
   }
 
@@ -221,6 +220,9 @@ class Verifier {
                                                   : witnesses.confirm_end(archive, to)));
     TRY(note(witnesses.confirm_intact(archive, to, request_.target.timeline.number == 0)));
     TRY(fault_point("verify.before_log"));
+    // Of an abandoned history, a second repository may have been given only such a backup's own log.
+    const auto named = std::ranges::find(backups, request_.target.backup, &BackupInfo::id);
+    if (request_.target.timeline.number != 0 && named != backups.end() && named->outlives_log) return {};
     const auto note_unless_expired = [&](const Result<>& found, Lsn until) -> Result<> {
       return found || TRY(has_expired_until(until, archive)) ? Result<>() : note(found);
     };

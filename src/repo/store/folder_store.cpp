@@ -29,34 +29,76 @@ constexpr Urgency kUnawaited = Urgency::kUpkeep;
 
 std::atomic<std::size_t> abandoned_calls = 0;
 
-// A system call on a dead network mount cannot be interrupted, so it runs on a thread that the caller
-// can walk away from. `work` must own all that it uses.
-template <class Work>
-std::invoke_result_t<Work> abandonable(const std::stop_token& stop, Work work) {
-  struct Call {
-    Mutex mutex;
-    CondVar finished;
-    std::optional<std::invoke_result_t<Work>> outcome;
-    bool abandoned = false;
-  };
-  if (!stop.stop_possible()) return work();
-  if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
-  const auto call = std::make_shared<Call>();
-  start_task("repo-io", [call, work = std::move(work)](const std::stop_token&) mutable {
-    auto outcome = work();
-    const std::lock_guard lock(call->mutex);
-    call->outcome.emplace(std::move(outcome));
-    call->finished.notify_one();
-    if (call->abandoned) --abandoned_calls;
-  }).detach();
-  std::unique_lock lock(call->mutex);
-  if (!call->finished.wait(lock, stop, [&] { return call->outcome.has_value(); })) {
+// Set once the caller has run out of patience. It goes on, and may reuse its memory and its keys.
+using GivenUp = std::atomic<bool>;
+
+// A system call on a dead network mount cannot be interrupted, so it runs on a thread that the caller can
+// walk away from. While other calls end, the folder is only slow, and gets much longer.
+class Calls {
+ public:
+  Calls(Path root, Duration silence) : root_(std::move(root)), step_(silence / kSilentSteps) {}
+
+  [[nodiscard]] bool hang() const { return shared_->hangs; }
+
+  // `work` must own all that it uses.
+  template <class Work, class Outcome = std::invoke_result_t<Work, const GivenUp&>>
+  Outcome run(const std::stop_token& stop, Work work) {
+    struct Call {
+      Mutex mutex;
+      CondVar finished;
+      std::optional<Outcome> outcome;
+      bool abandoned = false;
+      GivenUp given_up = false;
+    };
+    if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
+    if (shared_->hangs && shared_->given_up >= kMostGivenUp) {
+      return fail(ErrorCode::kUnavailable,
+                  "{} does not answer; if it has been mounted anew, restart this node", root_.string());
+    }
+    const auto call = std::make_shared<Call>();
+    start_task("repo-io", [call, shared = shared_, work = std::move(work)](const std::stop_token&) mutable {
+      auto outcome = work(call->given_up);
+      const std::lock_guard lock(call->mutex);
+      ++shared->ended;
+      shared->hangs = false;
+      call->outcome.emplace(std::move(outcome));
+      call->finished.notify_one();
+      if (call->given_up) --shared->given_up;
+      if (call->abandoned) --abandoned_calls;
+    }).detach();
+    std::unique_lock lock(call->mutex);
+    // It counts in steps, so that a stall of this process does not use the time up.
+    for (int steps = 0, silent = 0; steps < kMostSteps && silent < kSilentSteps && !stop.stop_requested();
+         ++steps) {
+      const std::uint64_t ended = shared_->ended;
+      if (call->finished.wait_for(lock, stop, step_, [&] { return call->outcome.has_value(); }))
+        return *std::move(call->outcome);
+      silent = shared_->ended == ended ? silent + 1 : 0;
+    }
     call->abandoned = true;
     ++abandoned_calls;
-    return fail(ErrorCode::kStopped, "stopped");
+    if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
+    call->given_up = true;
+    ++shared_->given_up;
+    shared_->hangs = true;
+    return fail(ErrorCode::kUnavailable, "{} does not answer; check its mount", root_.string());
   }
-  return *std::move(call->outcome);
-}
+
+ private:
+  static constexpr int kSilentSteps = 30;
+  static constexpr int kMostSteps = 20 * kSilentSteps;
+  static constexpr std::size_t kMostGivenUp = 512;  // Each holds a thread.
+
+  struct Shared {
+    std::atomic<std::uint64_t> ended = 0;
+    std::atomic<std::size_t> given_up = 0;  // And still under way.
+    std::atomic<bool> hangs = false;
+  };
+
+  const Path root_;
+  const Duration step_;
+  const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
+};
 
 // The blocking calls.
 class Folder {
@@ -78,10 +120,11 @@ class Folder {
     return unmounted();
   }
 
-  Result<> put(const std::string& key, const Blob& contents, Pace pace) {
+  Result<> put(const std::string& key, const Blob& contents, Pace pace, const GivenUp& given_up) {
     TRY(fault_point("repo.store"));
     const Path temporary = root_ / new_upload();
     auto stored = write(temporary, contents, pace);
+    if (given_up) stored = fail(ErrorCode::kStopped, "stopped");
     if (stored) stored = publish(temporary, key);
     if (stored) return fault_point("repo.store.after_put");
     (void)remove_file(temporary);
@@ -163,17 +206,22 @@ class Folder {
     }
   }
 
-  Result<std::uint64_t> remove(const std::vector<std::string>& keys) {
+  Result<std::uint64_t> remove(const std::vector<std::string>& keys, const GivenUp& given_up) {
     TRY(fault_point("repo.store"));
     std::set<Path> folders;
-    for (const std::string& key : keys) {
-      TRY(remove_file(root_ / key));
-      folders.insert(Path(key).parent_path());
-    }
+    const auto remove_each = [&]() -> Result<> {
+      for (const std::string& key : keys) {
+        if (given_up) return fail(ErrorCode::kStopped, "stopped");
+        TRY(remove_file(root_ / key));
+        folders.insert(Path(key).parent_path());
+      }
+      return {};
+    };
+    TRY(remove_each());
     TRY(fault_point("repo.store.after_remove"));
     // A file is absent from a disk that is not mounted, too.
     if (!examine(root_ / kIncoming) && !examine(root_ / kIdentityKey)) return unmounted();
-    for (const std::string& key : keys) TRY(remove_file(root_ / key));
+    TRY(remove_each());
     for (Path folder : folders) {
       // As in S3, a folder goes with its last object.
       while (!folder.empty() && remove_empty_directory(root_ / folder)) folder = folder.parent_path();
@@ -273,59 +321,64 @@ class Folder {
 
 class FolderStore final : public Store {
  public:
-  FolderStore(const Path& root, Urgency read_urgency)
-      : folder_(std::make_shared<Folder>(root, read_urgency)) {}
+  FolderStore(const Path& root, Urgency read_urgency, Duration silence)
+      : folder_(std::make_shared<Folder>(root, read_urgency)), calls_(root, silence) {}
 
+  bool hangs() const override { return calls_.hang(); }
   Result<> create(const std::stop_token& stop) override {
-    return abandonable(stop, [folder = folder_] { return folder->create(); });
+    return calls_.run(stop, [folder = folder_](const GivenUp&) { return folder->create(); });
   }
   Result<> prepare(const std::stop_token& stop) override {
-    return abandonable(stop, [folder = folder_] { return folder->prepare(); });
+    return calls_.run(stop, [folder = folder_](const GivenUp&) { return folder->prepare(); });
   }
   Result<> put_at_pace(const std::string& key, const Blob& contents, const std::stop_token& stop,
                        Pace pace) override {
-    return abandonable(stop, [=, folder = folder_] { return folder->put(key, contents, pace); });
+    return calls_.run(stop, [=, folder = folder_](const GivenUp& given_up) {
+      return folder->put(key, contents, pace, given_up);
+    });
   }
   Result<> get_range(const std::string& key, Blob& into, const std::stop_token& stop,
                      std::optional<ByteRange> range) override {
-    into = TRY(abandonable(stop, [key, range, memory = std::exchange(into, {}), folder = folder_] {
-      return folder->get(key, memory, range.value_or(ByteRange{0, kMaxObjectBytes}));
-    }));
+    into = TRY(
+        calls_.run(stop, [key, range, memory = std::exchange(into, {}), folder = folder_](const GivenUp&) {
+          return folder->get(key, memory, range.value_or(ByteRange{0, kMaxObjectBytes}));
+        }));
     return {};
   }
   Result<> put_beside(const std::string& witness, const std::string& key, const Blob& contents,
                       const std::stop_token& stop) override {
-    return abandonable(stop, [=, folder = folder_] { return folder->put_beside(witness, key, contents); });
+    return calls_.run(
+        stop, [=, folder = folder_](const GivenUp&) { return folder->put_beside(witness, key, contents); });
   }
   Result<std::optional<std::uint64_t>> size_of(const std::string& key, const std::stop_token& stop) override {
-    return abandonable(stop, [key, folder = folder_] { return folder->size_of(key); });
+    return calls_.run(stop, [key, folder = folder_](const GivenUp&) { return folder->size_of(key); });
   }
   Result<Listing> list_in_shares(const std::string& name, const std::stop_token& stop,
                                  std::span<const std::string> /*shares*/) override {
-    return abandonable(stop, [name, folder = folder_] { return folder->list(name); });
+    return calls_.run(stop, [name, folder = folder_](const GivenUp&) { return folder->list(name); });
   }
   Result<std::uint64_t> remove_all(std::span<const std::string> keys, const std::stop_token& stop) override {
-    return abandonable(stop, [keys = std::vector(keys.begin(), keys.end()), folder = folder_] {
-      return folder->remove(keys);
-    });
+    return calls_.run(stop, [keys = std::vector(keys.begin(), keys.end()), folder = folder_](
+                                const GivenUp& given_up) { return folder->remove(keys, given_up); });
   }
   Result<std::uint64_t> free_bytes(const std::stop_token& stop) override {
-    return abandonable(stop, [folder = folder_] { return folder->free_bytes(); });
+    return calls_.run(stop, [folder = folder_](const GivenUp&) { return folder->free_bytes(); });
   }
   Result<> sweep(WallTime before, const std::stop_token& stop) override {
-    return abandonable(stop, [before, folder = folder_] { return folder->sweep(before); });
+    return calls_.run(stop, [before, folder = folder_](const GivenUp&) { return folder->sweep(before); });
   }
 
  private:
   std::shared_ptr<Folder> folder_;
+  Calls calls_;
 };
 
 }  // namespace
 
 bool has_abandoned_calls() { return abandoned_calls != 0; }
 
-std::unique_ptr<Store> open_folder_store(const Path& root, Urgency read_urgency) {
-  return std::make_unique<FolderStore>(root, read_urgency);
+std::unique_ptr<Store> open_folder_store(const Path& root, Urgency read_urgency, Duration silence) {
+  return std::make_unique<FolderStore>(root, read_urgency, silence);
 }
 
 }  // namespace tideline::repo

@@ -55,6 +55,11 @@ const std::string& Repository::url() const { return shared_->options.url; }
 bool Repository::writes_frames() const { return shared_->options.all_read_frames(); }
 Store& Repository::store() const { return *shared_->store; }
 
+bool Repository::is_encrypted() const {
+  const std::lock_guard lock(shared_->mutex);
+  return !shared_->options.key.empty();
+}
+
 void Repository::reload(const RepositoryOptions& options) {
   store().use_credentials(options.s3);
   const std::lock_guard lock(shared_->mutex);

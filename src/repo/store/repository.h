@@ -64,6 +64,7 @@ class Repository {
   [[nodiscard]] Result<> connect_to_write(const std::stop_token& stop);
   [[nodiscard]] const std::string& url() const;
   [[nodiscard]] bool is_s3() const { return url().starts_with("s3://"); }
+  [[nodiscard]] bool is_encrypted() const;
   // See RepositoryOptions::all_read_frames.
   [[nodiscard]] bool writes_frames() const;
 

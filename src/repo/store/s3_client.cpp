@@ -63,23 +63,26 @@ Result<> judge(long status, const S3Request& request, ByteView reply) {
   if (name == "InvalidRange") return fail(ErrorCode::kTooLarge, "{}", said);
   if (name == "NoSuchBucket") return fail(ErrorCode::kInvalid, "{}; create the bucket first", said);
   if (status == 507 || name.contains("QuotaExceeded")) return fail(ErrorCode::kDiskFull, "{}", said);
-  if (status == 401 || status == 403 || name == "ExpiredToken" || name == "InvalidToken") {
+  if (status == 401 || status == 403 || name == "ExpiredToken" || name == "InvalidToken" ||
+      name == "TokenRefreshRequired") {
     return fail(ErrorCode::kDenied, "{}; check the S3 credentials, their rights and this machine's clock",
                 said);
   }
   const bool passing = status / 100 == 2 || (status >= 500 && status != 501) || status == 408 ||
                        status == 409 || status == 429 || name == "RequestTimeout" || name == "BadDigest" ||
-                       name == "IncompleteBody" || name.ends_with("Mismatch") || name == "NoSuchUpload";
+                       name == "IncompleteBody" || name.ends_with("Mismatch") || name == "NoSuchUpload" ||
+                       name == "TemporaryRedirect";
   if (passing) return fail(ErrorCode::kUnavailable, "{}", said);
   if (!error && status != 405 && status != 501) return not_from_s3(status);
   return fail(ErrorCode::kInvalid, "{}; check s3_endpoint and s3_region", said);
 }
 
-// AWS says the first of lapsed credentials, and MinIO one of the others.
+// AWS says the first two of lapsed credentials, and MinIO one of the others.
 bool tells_of_lapse(const Error& error) {
   return error.code == ErrorCode::kDenied &&
-         std::ranges::any_of(std::array{"ExpiredToken", "InvalidToken", "InvalidAccessKeyId"},
-                             [&](const char* name) { return error.message.contains(name); });
+         std::ranges::any_of(
+             std::array{"ExpiredToken", "TokenRefreshRequired", "InvalidToken", "InvalidAccessKeyId"},
+             [&](const char* name) { return error.message.contains(name); });
 }
 
 }  // namespace

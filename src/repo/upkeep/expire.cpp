@@ -98,8 +98,7 @@ class Expirer {
     if (!unmarked_.empty()) TRY(mark_those_that_outlive_log());
     TRY(grace_.tidy());
     if (unrecorded_cut_) {
-      const Result<> recorded =
-          TRY(ArchiveIndex::open_timeline(repository_, 0, stop_)).record_expiry(*unrecorded_cut_);
+      const Result<> recorded = TRY(open_same_archive()).record_expiry(*unrecorded_cut_);
       expiry_.still_full |= lacks_room(recorded);  // A bucket may take minutes to see that it has room.
       if (!lacks_room(recorded)) TRY(recorded);
     }
@@ -167,6 +166,13 @@ class Expirer {
       }
     }
     return {};
+  }
+
+  // Its choices are positions, which mean something else after a rollback.
+  Result<ArchiveIndex> open_same_archive() const {
+    ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_));
+    if (archive.history().fork_from(history_) >= archived_) return archive;
+    return fail(ErrorCode::kConflict, "the shard went back while expiry ran; try again");
   }
 
   void spare_log(Lsn from, std::string_view user) {
@@ -262,6 +268,8 @@ class Expirer {
     const WallTime window_start =
         keep.window ? wall_now() - std::chrono::ceil<WallTime::duration>(*keep.window) : WallTime::max();
     ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_));
+    history_ = archive.history();
+    archived_ = TRY(archive.confirmed());
     const KnownDamage damage = TRY(KnownDamage::read(repository_, stop_));
     archive.distrust(damage.objects);
     const BackupInfo* oldest_kept = TRY(oldest_to_keep(earlier, keep, window_start, archive, damage));
@@ -373,6 +381,10 @@ class Expirer {
         TRY(repository_.remove(key(id, BackupFolder::kExpired), stop_));
         return fail(ErrorCode::kConflict, "backup {} has just been kept by hand; try again", id);
       }
+      if (const Result<ArchiveIndex> same = open_same_archive(); !same) {
+        if (backup != expiry_.removed.end()) TRY(repository_.remove(key(id, BackupFolder::kExpired), stop_));
+        return fail(same.error());
+      }
       TRY(repository_.remove(key(id, BackupFolder::kPlan), stop_));
       // Or it would pass for one that was moved away.
       if (backup != expiry_.removed.end() && backup->outlives_log)
@@ -408,7 +420,7 @@ class Expirer {
   }
 
   Result<> remove_log() {
-    ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_));
+    ArchiveIndex archive = TRY(open_same_archive());
     // The chunks from the confirmed position on are what the archive's end is found by.
     Lsn cut = std::min(expiry_.log_kept_from, TRY(archive.confirmed()));
     // The last time that was logged before the cut is what shows that a later time is past it.
@@ -484,6 +496,8 @@ class Expirer {
   const bool dry_run_;
   const std::stop_token stop_;
   Grace grace_;
+  History history_;  // These two are as they were when it decided.
+  Lsn archived_;
   std::set<std::string> listed_;
   Lsn held_;  // By readers.
   // Of the backups that outlive the log.

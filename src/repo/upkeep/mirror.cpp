@@ -8,6 +8,7 @@
 #include "repo/archive/landmarks.h"
 #include "repo/archive/refill.h"
 #include "repo/backup/kept_marks.h"
+#include "repo/restore/abandoned.h"
 #include "repo/restore/pin.h"
 #include "repo/restore/reader_lease.h"
 #include "repo/upkeep/long_keep.h"
@@ -32,9 +33,10 @@ class Round {
         copy_(source, *target_, options.leftover, stop) {}
 
   // Whether nothing is left to wait for.
-  Result<bool> run() {
+  Result<bool> run(bool is_first) {
     TRY(look());
-    TRY(Landmarks::copy_steps(source_, *target_, history_, stop_));
+    if (is_first) TRY(note(tell_of_abandoned()));
+    TRY(Landmarks::copy_times(source_, *target_, history_, stop_));
     if (end_ == Lsn()) return false;
     TRY(copy_marks());
     const std::optional<Pin> pin = TRY(pin_for_other(source_, target_->url(), stop_));
@@ -104,6 +106,16 @@ class Round {
     for (const ArchiveIndex::Stream& stream : target_log_->streams())
       floor_ = std::min(floor_, stream.name.first);
     floor_ = std::max(floor_, TRY(target_log_->expired_before()));
+    return {};
+  }
+
+  // Their log is not copied, but a restore to one of their times must know of them.
+  Result<> tell_of_abandoned() {
+    for (const AbandonedHistory& other : TRY(abandoned_histories(source_, *source_log_, stop_))) {
+      if (other.first_time > other.last_time) continue;
+      TRY(target_->put(Landmarks::GivenUp{other.fork, other.first_time, other.last_time}.key(history_), {},
+                       stop_));
+    }
     return {};
   }
 
@@ -217,8 +229,9 @@ class Round {
     const auto namesake = std::ranges::find(held_, backup.id, &BackupInfo::id);
     if (namesake != held_.end() && !namesake->moved_away &&
         (namesake->state == BackupState::kComplete || namesake->damaged)) {
-      return fail(ErrorCode::kExists, "{} holds {} backup of that name", target_->url(),
-                  namesake->damaged ? "a damaged" : "another");
+      return fail(ErrorCode::kExists,
+                  "{} holds {} backup of that name; take a full backup, so that none builds on this one",
+                  target_->url(), namesake->damaged ? "a damaged" : "another");
     }
     // With the last byte before it, so that even a backup without log of its own has a chunk at its end mark.
     const Lsn start = replay_start_of(backup, backups_);
@@ -272,7 +285,8 @@ Result<> Mirror::catch_up(const Options& options, const std::stop_token& stop) {
   if (names == settled_ && now() < settled_until_) return last_;
   settled_.reset();
   Round round(*source_, target_, history_, options, stop);
-  const bool is_done = TRY(round.run());
+  const bool is_done = TRY(round.run(!has_told_of_abandoned_));
+  has_told_of_abandoned_ = true;
   settled_until_ =
       now() + (is_done ? kLongestRest : std::min<Duration>(kRestForEachName * std::ssize(names), 1min));
   settled_ = std::move(names);

@@ -33,6 +33,7 @@ class Mirror {
   std::optional<std::vector<std::string>> settled_;  // The backups' and marks' names at the last round.
   Instant settled_until_;
   Result<> last_;
+  bool has_told_of_abandoned_ = false;
 };
 
 // kConflict if its pin is for another first repository. A copy of the shard that was given only a `repo` of

@@ -1,6 +1,5 @@
 #include "repo/upkeep/object_copy.h"
 
-#include "repo/backup/manifest.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
 
@@ -65,6 +64,47 @@ Result<> ObjectCopy::copy_log(ArchiveIndex& source, Lsn from, Lsn to) const {
   return copy_all(keys);
 }
 
+Result<> ObjectCopy::copy_missing(const std::string& id, const BackupPlan& plan,
+                                  const std::vector<Piece>& pieces) const {
+  const BackupFolder target(to_, id, stop_);
+  const std::map<std::string, std::uint64_t> sizes = TRY(sizes_by_name(target, plan));
+  std::vector<std::string> keys;
+  for (const Piece& piece : pieces) {
+    if (!sizes.contains(piece.name())) keys.push_back(target.key(piece));
+  }
+  return copy_all(keys);
+}
+
+Result<bool> ObjectCopy::reserve_folder(const BackupFolder& target, const BackupPlan& plan) const {
+  if (const auto standing = TRY(target.plan())) return *standing == plan;
+  const auto reserved = [&]() -> Result<> {
+    // 0.5.0 reserved nothing. Storing its pieces again compares them.
+    if (!TRY(target.contents()).is_copy) {
+      std::vector<std::string> keys;
+      for (const Piece& piece : TRY(target.stored_pieces(plan.slice_count())))
+        keys.push_back(target.key(piece));
+      TRY(copy_all(keys));
+    }
+    return to_.put(target.key(BackupFolder::kCopyOf), plan.encode(), stop_);
+  }();
+  if (!reserved &&
+      (reserved.error().code == ErrorCode::kExists || reserved.error().code == ErrorCode::kNotFound))
+    return false;
+  TRY(reserved);
+  // A run that this misses will see the reservation.
+  const BackupFolder::Contents contents = TRY(target.contents());
+  if (contents.has_plan) return TRY(target.plan()) == plan;
+  return !contents.lease || contents.lease->began == plan.started_at;
+}
+
+Result<> ObjectCopy::copy_lost_pieces(const std::string& id) const {
+  const BackupFolder target(to_, id, stop_);
+  const Outcome manifest = TRY(target.manifest());
+  if (TRY(BackupFolder(from_, id, stop_).manifest()).plan != manifest.plan)
+    return fail(ErrorCode::kNotFound, "{} holds another backup of that name", from_.url());
+  return copy_missing(id, manifest.plan, TRY(target.listed_pieces(manifest)));
+}
+
 Result<> ObjectCopy::copy_backup(const std::string& id) const {
   const BackupFolder source(from_, id, stop_);
   const BackupFolder target(to_, id, stop_);
@@ -72,17 +112,13 @@ Result<> ObjectCopy::copy_backup(const std::string& id) const {
   std::vector<Piece> pieces = TRY(source.listed_pieces(manifest));
   TRY(source.require_stored(pieces));
   const auto in_the_way = [&] {
-    return fail(ErrorCode::kConflict, "{} holds a failed backup of that name, until its next expiry",
-                to_.url());
+    return fail(ErrorCode::kConflict,
+                "{} holds an unfinished backup of that name, until that ends or expires", to_.url());
   };
   if (const auto standing = TRY(target.outcome()); standing && !standing->complete()) return in_the_way();
 
-  std::map<std::string, std::uint64_t> sizes = TRY(sizes_by_name(target, manifest.plan));
-  std::vector<std::string> keys;
-  for (const Piece& piece : pieces) {
-    if (!sizes.contains(piece.name())) keys.push_back(source.key(piece));
-  }
-  TRY(copy_all(keys));
+  if (!TRY(reserve_folder(target, manifest.plan))) return in_the_way();
+  TRY(copy_missing(id, manifest.plan, pieces));
 
   // From here on it ends as any backup does, and so meets expiry in the same way.
   const LeaseName lease{wall_now() + std::chrono::ceil<WallTime::duration>(2 * BackupOptions().lease),
@@ -90,7 +126,7 @@ Result<> ObjectCopy::copy_backup(const std::string& id) const {
   TRY(to_.put(target.key(lease.to_string()), bytes_of(manifest.stored_bytes), stop_));
   if (TRY(target.contents()).expired || TRY(target.propose(manifest.plan)) != manifest.plan)
     return in_the_way();
-  sizes = TRY(sizes_by_name(target, manifest.plan));
+  std::map<std::string, std::uint64_t> sizes = TRY(sizes_by_name(target, manifest.plan));
   manifest.stored_bytes = 0;
   for (Piece& piece : pieces) {
     if (!sizes.contains(piece.name())) return in_the_way();

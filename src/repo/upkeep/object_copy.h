@@ -2,6 +2,7 @@
 
 #include "repo/archive/archive_index.h"
 #include "repo/archive/leftover.h"
+#include "repo/backup/manifest.h"
 
 namespace tideline::repo {
 
@@ -17,8 +18,14 @@ class ObjectCopy {
   // A complete backup, its manifest last. Its log and its parent must be there first. It carries on from the
   // pieces that have arrived.
   [[nodiscard]] Result<> copy_backup(const std::string& id) const;
+  // The pieces that the target's copy of that backup has lost.
+  [[nodiscard]] Result<> copy_lost_pieces(const std::string& id) const;
 
  private:
+  // False if a namesake has the folder. Pieces' names do not say of which backup they are.
+  Result<bool> reserve_folder(const BackupFolder& target, const BackupPlan& plan) const;
+  Result<> copy_missing(const std::string& id, const BackupPlan& plan,
+                        const std::vector<Piece>& pieces) const;
   Result<> copy_all(const std::vector<std::string>& keys) const;
   Result<> copy(const std::string& key, ObjectBuffers& buffers) const;
 

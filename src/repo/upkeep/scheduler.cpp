@@ -6,8 +6,11 @@
 
 #include "base/logging.h"
 #include "repo/archive/claim.h"
+#include "repo/archive/refill.h"
 #include "repo/backup/failed_backups.h"
+#include "repo/backup/kept_marks.h"
 #include "repo/store/names.h"
+#include "repo/store/patience.h"
 #include "repo/upkeep/expire.h"
 #include "runtime/backoff.h"
 #include "runtime/task.h"
@@ -21,6 +24,9 @@ constexpr Duration kFirstRetry = 200ms;
 constexpr Duration kLongestSilentRetry = 2500ms;
 // A backup that fails for good is taken anew this often; then it waits for its next turn.
 constexpr int kAttemptsPerTurn = 3;
+constexpr Duration kPatienceForSecond = 5s;
+constexpr const char* kTakenAgain = "-r";
+constexpr std::size_t kNonceBytes = 3;
 constexpr int kQuietFailures =
     6;  // Of expiry, which gives way to a restore or a backup that is just starting.
 
@@ -79,8 +85,9 @@ class PrimaryScheduler final : public Scheduler {
       if (!backup.restorable_on(seen.history)) continue;
       complete = backup.id.starts_with(prefix) || (complete && backup.id > prefix);
     }
+    const std::string stem = complete ? prefix : stem_for(prefix, seen, stop);
     for (int attempt = 1; attempt <= kAttemptsPerTurn && !complete; ++attempt) {
-      const BackupRequest request{.id = attempt == 1 ? prefix : fmt::format("{}-{}", prefix, attempt),
+      const BackupRequest request{.id = attempt == 1 ? stem : fmt::format("{}-{}", stem, attempt),
                                   .incremental = chain_length(seen) < options_.full_every,
                                   .max_rate = options_.max_rate};
       if (spent.contains(request.id)) continue;
@@ -97,10 +104,41 @@ class PrimaryScheduler final : public Scheduler {
         (void)remove_pieces_of_failed_backups(*repository_, stop);
       if (progress.cause == BackupProgress::Cause::kRepositoryFull)
         (void)expire_old_backups(Duration(), stop);
+      // The other attempts wait until the repository lets them in, as after a change of credentials.
+      if (const Result<> open = complete ? Result<>() : check_writable(*repository_, stop);
+          !open && open.error().code != ErrorCode::kDiskFull)
+        return fail(open.error());
     }
     if (complete) TRY(note_expiry(expire_old_backups(Duration::max(), stop)));
     finished_turn_ = turn;
+    stem_.clear();
     return {};
+  }
+
+  // What a turn's ids begin with. It goes by the backups that the turn has, so that any primary carries them
+  // on.
+  std::string stem_for(const std::string& prefix, const Overview& seen, const std::stop_token& stop) {
+    const std::string again = prefix + kTakenAgain;
+    bool is_begun = false;
+    for (const BackupInfo& backup : std::views::reverse(seen.backups)) {
+      if (backup.id.starts_with(again)) return backup.id.substr(0, again.size() + 2 * kNonceBytes);
+      is_begun |= backup.id.starts_with(prefix) && backup.state != BackupState::kComplete;
+    }
+    if (is_begun) return prefix;
+    if (!stem_.starts_with(prefix))
+      stem_ = second_may_have(prefix, stop) ? again + random_hex(kNonceBytes) : prefix;
+    return stem_;
+  }
+
+  bool second_may_have(const std::string& prefix, const std::stop_token& stop) const {
+    if (!policy_.second) return false;
+    const std::stop_source over;
+    const OnStop on_stop(stop, [&] { over.request_stop(); });
+    const Task timer = stop_after(kPatienceForSecond, over);
+    const auto ids = list_backup_ids(*policy_.second, over.get_token());
+    const auto marks = mark_names(*policy_.second, over.get_token());
+    const auto names_turn = [&](const std::string& name) { return name.contains(prefix); };
+    return !ids || !marks || std::ranges::any_of(*ids, names_turn) || std::ranges::any_of(*marks, names_turn);
   }
 
   Result<> expire_old_backups(Duration longest_grace, const std::stop_token& stop) {
@@ -152,6 +190,7 @@ class PrimaryScheduler final : public Scheduler {
   ScheduleOptions options_;
   std::chrono::seconds every_{};
   WallTime finished_turn_;
+  std::string stem_;         // Of the turn under way.
   int failed_expiries_ = 0;  // In a row.
   mutable Mutex mutex_;
   std::string expiry_failure_;  // Guarded by mutex_.

@@ -18,6 +18,8 @@ class Scheduler {
     std::function<ScheduleOptions()> schedule;  // Asked each second.
     // Asked before each expiry. Nothing keeps all.
     std::function<Result<std::optional<Keep>>(const std::stop_token&)> retention;
+    // The second repository, if any. It may still have an id that the first no longer shows.
+    std::shared_ptr<Repository> second;
   };
 
   // `runner` does what `delegate` could not.
