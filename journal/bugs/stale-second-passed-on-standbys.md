@@ -6,7 +6,7 @@
 
 **Cause.** Only the primary knew the second's count.
 
-**Fix.** The answer that carries the first's count carries the second's too.
+**Fix.** The answer that carries the first's count carries the second's too. The primary also puts lost histories back in the second, as in the first: one upload that strays into a copy leaves a stream without one, and that stopped all archiving there.
 
 **Test.** `test_a_standby_too_knows_an_old_copy_of_the_second`.
 

@@ -362,6 +362,8 @@ Result<> init(const BackupFlags& flags) {
   const bool is_new = !found;
   if (is_new && found.error().code != ErrorCode::kNotFound) return fail(found.error());
   if (is_new && !flags.repo.second && !flags.last_is_lost) TRY(refuse_needless_span(link, record.id));
+  if (is_new && flags.repo.second)
+    TRY(repo::require_key_for_new_second(!link.config().repo_key.value.empty(), repository->is_encrypted()));
   flags.repo.announce("backup init");
   TRY(repository->adopt({}));
   if (flags.repo.second) {

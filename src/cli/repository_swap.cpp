@@ -2,6 +2,7 @@
 
 #include "cli/output.h"
 #include "node/config/repo_settings.h"
+#include "node/repository/last_place.h"
 #include "repo/store/patience.h"
 #include "repo/store/repository.h"
 
@@ -43,7 +44,8 @@ Result<> refuse_needless_span(const ShardLink& link, const std::string& shard_id
     Config last = config;
     last.repo = place.at("url");
     // The credentials at hand are not for another server.
-    if (!last.repo.starts_with("s3://") || place.at("s3_endpoint") == config.s3_endpoint) {
+    if (last.repo != LastPlace::kUnnoted &&
+        (!last.repo.starts_with("s3://") || place.at("s3_endpoint") == config.s3_endpoint)) {
       const Result<> found = look_for_repository(last, shard_id);
       if (!found && found.error().code == ErrorCode::kNotFound) continue;
     }

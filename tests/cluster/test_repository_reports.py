@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import STEADY, Payments, eventually, running_release, tideline
+from harness import STEADY, Payments, Shard, eventually, running_release, tideline
 from test_moved_shard import move
 from test_second_repository import await_second, complete, pay, second_of, secret
 
@@ -40,7 +40,10 @@ def test_commands_that_are_given_the_shard_refuse_an_old_copy(lone_node, folder)
 
 def test_a_standby_too_knows_an_old_copy_of_the_second(new_shard, folder):
     shard = new_shard().up(standbys=1, settings=[f"second_repo={folder / 'far'}", STEADY])
+    await_second(shard)
     copy_of_stopped(shard, folder / "far", folder / "old")
+    # As when one upload strays into the copy, whose stream began later.
+    max(folder.glob("old/log/*/history")).unlink()
     put_in_place(folder / "old", folder / "far")
     shard.run("switchover")
     eventually("the former standby refuses it", lambda: "old copy" in str(second_of(shard)["error"]))
@@ -94,6 +97,38 @@ def test_the_second_too_doubts_a_shard_whose_nodes_have_all_moved(new_shard, fol
     eventually("a restore is refused", lambda: "two histories" in planning().stderr)
     eventually("it is claimed", lambda: shard.run("backup", "claim", check=False).returncode == 0)
     eventually("a restore is planned", lambda: planning().returncode == 0)
+
+
+def test_a_plain_repository_may_be_second_to_its_encrypted_successor(new_shard, folder):
+    old, new, key = folder / "old", folder / "new", secret(folder, "key")
+    shard = new_shard().up("--repo", old, standbys=0)
+    config = shard.dir / "n1.toml"
+    node, original = Shard("--config", config), config.read_text()
+
+    def restart_with(lines):
+        shard.run("cluster", "stop", "n1")
+        config.write_text(original + lines)
+        shard.run("cluster", "start", "n1")
+
+    restart_with(f'second_repo = "{new}"\nsecond_repo_key_file = "{key}"\n')
+    await_second(node)
+    restart_with(f'repo = "{new}"\nrepo_key_file = "{key}"\nsecond_repo = "{old}"\n')
+    node.run("backup", "init")
+    await_second(node)
+    restart_with(f'repo = "{new}"\nrepo_key_file = "{key}"\nsecond_repo = "{folder / "plain"}"\n')
+    eventually("no plain one is begun", lambda: "needs a key too" in str(second_of(node)["error"]))
+    assert "needs a key too" in node.refusal("backup", "init", "--second")
+    assert not (folder / "plain").exists()
+
+
+def test_a_node_that_never_noted_its_repository_vouches_for_no_new_one(lone_node, folder):
+    eventually("it has archived", (lone_node.dir / "n1/archive-begun").exists)
+    lone_node.run("cluster", "stop", "n1")
+    (lone_node.dir / "n1/repository-place").unlink(missing_ok=True)  # 0.5.0 has none.
+    with (lone_node.dir / "n1.toml").open("a") as file:
+        file.write(f'repo = "{folder / "new"}"\n')
+    lone_node.run("cluster", "start", "n1")
+    assert "--without-repository" in Shard("--config", lone_node.dir / "n1.toml").refusal("backup", "init")
 
 
 def test_the_nodes_log_an_expiry_by_hand(lone_node):

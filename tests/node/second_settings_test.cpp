@@ -39,15 +39,12 @@ TEST(SecondSettings, TakeNoCredentialsFromTheFirstButItsRetention) {
   EXPECT_FALSE(Config::from_overrides(std::vector<std::string>{"second_backup_keep=many"}));
 }
 
-TEST(SecondSettings, RefuseOnePlaceTwiceAndAnUnencryptedCopy) {
+TEST(SecondSettings, RefuseOnePlaceTwice) {
   EXPECT_THAT(refusal_of(with({"repo=/a", "second_repo=file:///a/b"})), HasSubstr("overlap"));
   EXPECT_THAT(refusal_of(with({"repo=s3://a/b/", "second_repo=s3://a/b"})), HasSubstr("overlap"));
   EXPECT_EQ(refusal_of(with({"repo=s3://a", "second_repo=s3://a", "second_s3_endpoint=https://far.invalid"})),
             "");
-  Config config = with({"repo=/a", "second_repo=/ab"});
-  EXPECT_EQ(refusal_of(config), "");
-  config.repo_key.value = "the first one's key";
-  EXPECT_THAT(refusal_of(config), HasSubstr("second_repo_key_file"));
+  EXPECT_EQ(refusal_of(with({"repo=/a", "second_repo=/ab"})), "");
 }
 
 TEST(SecondSettings, NoSingleFileShortensWhatIsKept) {

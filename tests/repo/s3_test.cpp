@@ -279,6 +279,26 @@ TEST(S3, FreesOldVersionsOrSaysThatTheyAreLocked) {
   EXPECT_EQ(versions_left("locked", true), 7);
 }
 
+TEST(S3, ARemovalThatIsCutShortHidesNoVersionFromTheNext) {
+  if (Minio::shared() == nullptr) GTEST_SKIP() << "minio is not installed";
+  const std::string bucket = "cut-" + random_hex(4);
+  const RepositoryOptions options = versioned_place(bucket, false);
+  const auto store = must(Store::open(options));
+  for (const char* key : {"plan", "piece"}) must(store->put(key, Blob("x"), {}));
+  must(store->remove("plan", {}));
+  {
+    std::atomic<int> requests = 0;
+    const ArmedFault cut("repo.s3.request", [&]() -> Result<> {
+      return ++requests > 1 ? fail(ErrorCode::kStopped, "injected") : Result<>();
+    });
+    EXPECT_FALSE(store->remove("piece", {}));
+  }
+  if (must(store->has("piece", {}))) must(store->remove("piece", {}));
+  Blob versions;
+  must(must(S3Client::open(bucket, options.s3))->send({"GET", "", {{"versions", ""}}}, versions, {}));
+  EXPECT_FALSE(versions.view().contains("<Version>"));
+}
+
 TEST(S3, TellsLapsedCredentialsFromABodyDamagedOnItsWay) {
   const ScriptedServer server({reply(400, "<Error><Code>IncompleteBody</Code></Error>"),
                                reply(400, "<Error><Code>XAmzContentSHA256Mismatch</Code></Error>"),

@@ -4,6 +4,7 @@
 
 #include "node/archiving/link_order.h"
 #include "node/archiving/repository_watch.h"
+#include "repo/archive/refill.h"
 #include "repo/upkeep/object_copy.h"
 
 namespace tideline {
@@ -26,8 +27,9 @@ SecondInspection::Report report_on(const repo::Inspection& seen) {
 
 }  // namespace
 
-SecondInspection::SecondInspection(Links& links)
+SecondInspection::SecondInspection(Links& links, History history)
     : links_(links),
+      history_(std::move(history)),
       task_(start_task("second-inspect", [this](const std::stop_token& stop) { run(stop); })) {}
 
 SecondInspection::Report SecondInspection::report() const {
@@ -47,6 +49,9 @@ void SecondInspection::run(const std::stop_token& stop) {
       if (seen) report_ = report_on(*seen);
     }
     if (seen && !seen->losses.empty() && !seen->overview.conflict) put_back(*seen, stop);
+    if (seen || !repo::is_about_contents(seen.error())) continue;
+    if (const auto archive = repo::ArchiveIndex::open(*links_.repo.second(), history_, stop))
+      (void)repo::put_histories_back(*links_.repo.second(), *archive, stop);
   }
 }
 

@@ -15,7 +15,7 @@ class SecondInspection {
     std::string problem;  // The first of them, or empty.
   };
 
-  explicit SecondInspection(Links& links);
+  SecondInspection(Links& links, History history);
 
   [[nodiscard]] Report report() const;
 
@@ -24,6 +24,7 @@ class SecondInspection {
   void put_back(const repo::Inspection& seen, const std::stop_token& stop) const;
 
   Links& links_;
+  const History history_;
   mutable Mutex mutex_;
   Report report_ GUARDED_BY(mutex_);
   Task task_;

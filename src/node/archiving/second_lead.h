@@ -39,7 +39,7 @@ class SecondLead {
 
   ArchiveDuty duty_;
   repo::Presence presence_;
-  SecondInspection inspection_{links_};
+  SecondInspection inspection_{links_, history_};
   Task task_;
 };
 

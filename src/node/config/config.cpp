@@ -539,11 +539,6 @@ Result<> Config::check_for_serving() const {
   }
   if (!second_repo.empty() && overlap(*this, for_second()))
     return fail(ErrorCode::kInvalid, "repo and second_repo overlap; give each a place of its own");
-  if (!second_repo.empty() && !repo_key.value.empty() && second_repo_key.value.empty()) {
-    return fail(ErrorCode::kInvalid,
-                "the first repository is encrypted, so the second needs a key too; make one with `openssl "
-                "rand -hex 32`, and name its file in second_repo_key_file");
-  }
   for (const Address& used :
        {client_address, peer_address, admin_address, client_listen, peer_listen, admin_listen}) {
     if (!used.is_loopback() && !uses_tls()) {

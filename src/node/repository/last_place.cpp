@@ -11,6 +11,8 @@ constexpr Format kFormat{"TLRPLACE", 1};
 std::optional<LastPlace::Place> read_note(const Path& file) {
   const Bytes stored = read_file(file).value_or("");
   const Result<ByteView> payload = kFormat.open(stored);
+  if (!payload && path_exists(file.parent_path() / data_folder::kArchiveBegun))
+    return LastPlace::Place{LastPlace::kUnnoted};
   if (!payload) return std::nullopt;
   Decoder in(*payload);
   return LastPlace::Place{std::string(in.get_sized()), std::string(in.get_sized())};

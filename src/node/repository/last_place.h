@@ -15,7 +15,10 @@ class LastPlace {
     bool operator==(const Place&) const = default;
   };
 
-  // Without a note in the data folder, it is the place that the settings name.
+  // In place of a URL, if the node has archived and has no note, as 0.5.0 leaves it.
+  static constexpr const char* kUnnoted = "a repository that it did not note";
+
+  // For a node that has never archived, it is the place that the settings name.
   explicit LastPlace(const Config& config);
 
   [[nodiscard]] Place get() const;

@@ -21,7 +21,8 @@ History history_of(Timeline timeline, const History& history) {
   return {};
 }
 
-// Without them nobody can tell which log is the newest.
+}  // namespace
+
 Result<> put_histories_back(Repository& repository, const ArchiveIndex& archive,
                             const std::stop_token& stop) {
   for (const ArchiveIndex::Stream& stream :
@@ -40,8 +41,6 @@ Result<> put_histories_back(Repository& repository, const ArchiveIndex& archive,
   }
   return {};
 }
-
-}  // namespace
 
 Result<std::vector<Gap>> lost_between(ArchiveIndex& archive, Lsn from, Lsn to) {
   Lsn first = Lsn::max();

@@ -8,6 +8,10 @@ namespace tideline::repo {
 // The gaps that expiry did not make, and that are not simply older than the repository.
 [[nodiscard]] Result<std::vector<Gap>> lost_between(ArchiveIndex& archive, Lsn from, Lsn to);
 
+// Those that its streams have lost. Without them nobody can tell which log is the newest.
+[[nodiscard]] Result<> put_histories_back(Repository& repository, const ArchiveIndex& archive,
+                                          const std::stop_token& stop);
+
 // Puts back what the repository has lost of the log from `from` to `archived`, as far as `log` has it saved.
 // Gives how many bytes that was. Any node may, beside the archiver: it writes a stream of its own, with
 // nothing but what the archive once held.

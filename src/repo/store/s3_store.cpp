@@ -163,7 +163,12 @@ class S3Store final : public Store {
       std::set<std::string> group;
       for (const std::string& key : rest.first(std::min(rest.size(), kRemovalsInRequest)))
         group.insert(prefix_ + key);
-      if (TRY(remove_objects(group, stop))) retained += TRY(remove_versions(group, stop));
+      // What is hidden first is never listed again, so it would stay for good if this were cut short.
+      if (frees_versions_ && TRY(remove_versions(group, true, stop)) == 0) return {};
+      if (!TRY(remove_objects(group, stop))) return {};
+      const std::uint64_t left = TRY(remove_versions(group, false, stop));
+      frees_versions_ = left == 0;
+      retained += left;
       return {};
     }));
     return retained.load();
@@ -324,8 +329,9 @@ class S3Store final : public Store {
     return stay;
   }
 
-  // Of objects that are hidden. Gives the bytes that stay, or one for each object if it cannot see them all.
-  Result<std::uint64_t> remove_versions(const std::set<std::string>& keys, const std::stop_token& stop) {
+  // Gives the bytes that stay, or one for each object if it cannot see them all.
+  Result<std::uint64_t> remove_versions(const std::set<std::string>& keys, bool latest_too,
+                                        const std::stop_token& stop) {
     const std::string& first = *keys.begin();
     const std::string& last = *keys.rbegin();
     const std::string shared(first.begin(), std::ranges::mismatch(first, last).in1);
@@ -343,7 +349,8 @@ class S3Store final : public Store {
                               entry.child("Size").text().as_ullong()};
         if (!keys.contains(version.key)) continue;
         if (kind == "DeleteMarker") markers.push_back(version);
-        if (kind == "Version" && !entry.child("IsLatest").text().as_bool()) contents.push_back(version);
+        if (kind == "Version" && (latest_too || !entry.child("IsLatest").text().as_bool()))
+          contents.push_back(version);
       }
       const std::string next = page->child_value("NextKeyMarker");
       const bool cut = page->child("IsTruncated").text().as_bool(!next.empty());
@@ -416,6 +423,7 @@ class S3Store final : public Store {
   const std::unique_ptr<S3Client> client_;
   const std::string prefix_;  // Empty, or ends with a slash.
   const std::uint64_t part_bytes_;
+  std::atomic<bool> frees_versions_ = false;  // The bucket has versions, and the last ones could be deleted.
 };
 
 }  // namespace

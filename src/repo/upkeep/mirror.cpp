@@ -304,6 +304,13 @@ Result<> require_paired(Repository& second, const std::string& first_url, const 
   return {};
 }
 
+Result<> require_key_for_new_second(bool first_has_key, bool second_has_key) {
+  if (!first_has_key || second_has_key) return {};
+  return fail(ErrorCode::kInvalid,
+              "the first repository is encrypted, so the second needs a key too; make one with `openssl rand "
+              "-hex 32`, and name its file in second_repo_key_file");
+}
+
 Result<> found_second(Repository& first, Repository& second, const std::stop_token& stop) {
   const Result<> found = second.connect(stop);
   if (found || found.error().code != ErrorCode::kNotFound) return found;
@@ -314,6 +321,7 @@ Result<> found_second(Repository& first, Repository& second, const std::stop_tok
     return fail(ErrorCode::kNotFound, "{}, or begin a new one with `tideline backup init --second`",
                 found.error().message);
   }
+  TRY(require_key_for_new_second(first.is_encrypted(), second.is_encrypted()));
   TRY(first.connect_to_write(stop));
   TRY(second.create(stop));
   return move_pin_for_other(first, Lsn(), second.url(), stop);
