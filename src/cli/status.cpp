@@ -174,7 +174,12 @@ Json shard_report(const ShardLink& link, const Survey& survey) {
   const NodeView* primary = survey.primary();
   const auto highest = [&](const char* field) {
     Lsn most;
-    for (const NodeView& node : survey.nodes) most = std::max(most, node.position(field));
+    const std::uint64_t rollback = survey.record ? survey.record->last_rollback() : 0;
+    for (const NodeView& node : survey.nodes) {
+      // One that has yet to rewind counts in the abandoned history.
+      if (node.answers() && node.status.at("timeline") >= rollback)
+        most = std::max(most, node.position(field));
+    }
     return most.to_string();
   };
   const ShardRecord record = survey.record.value_or(ShardRecord{});

@@ -89,3 +89,18 @@ def test_a_standby_that_cannot_read_etcd_stops_serving(steady_shard):
     links.heal(deliver_late=False)
     shard.await_state("n2", "standby")
     assert shard.sql(PAID, node="n2") == [(1,)]
+
+
+def test_status_gives_no_position_of_the_abandoned_history(steady_shard):
+    shard = steady_shard
+    shard.run("cluster", "stop", "n3")
+    shard.run("cluster", "start", "n3", env={"TIDELINE_FAULTS": "rewind.planned=fail"})
+    shard.await_state("n3", "standby")
+    shard.run("backup", "create")
+    shard.run("restore-point", "good")
+    shard.sql("CREATE TABLE mistake AS SELECT generate_series(1, 20000)")
+    shard.await_replay()
+    abandoned = shard.saved()
+    done = shard.heard("rollback", "n2", "--to-name", "good", "--yes")
+    assert done.returncode == 0, done.stderr
+    assert shard.saved() < abandoned
