@@ -348,7 +348,7 @@ Result<> note_limits(repo::Repository& repository, repo::LogSearch& log, const L
   if (none) {
     const auto first = TRY(log.archive().at_or_after(expired));
     note(fmt::format("The archive reaches from {} to {}, whose last time is {}.",
-                     first ? first->start : Lsn(), log.end(),
+                     first ? first->start : expired, std::max(expired, log.end()),
                      format_time(TRY(log.archive().time_before(log.end())))));
   }
   if (!flags.timeline.empty()) return {};

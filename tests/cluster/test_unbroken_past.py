@@ -98,6 +98,8 @@ def test_log_finds_the_commits_of_a_tables_partitions(lone_node):
 def test_log_does_not_claim_to_have_searched_what_expired_after_a_kept_backup(lone_node):
     lone_node.sql("CREATE TABLE payments (id int)")
     lone_node.run("backup", "keep", lone_node.json("backup", "create")["id"])
+    pay(lone_node, 0)
+    lone_node.await_archive()  # So the commit is in no chunk that the kept backup needs.
     lone_node.sql("INSERT INTO payments SELECT generate_series(1, 2000)")
     lone_node.await_archive()
     [commit] = lone_node.json("log", "--min-rows", 1000)
@@ -106,11 +108,12 @@ def test_log_does_not_claim_to_have_searched_what_expired_after_a_kept_backup(lo
         pay(lone_node, 0)
         lone_node.run("backup", "create")
         lone_node.run("backup", "expire", "--keep", 1)
-        said = re.search(r"Log before (\w+/\w+) has expired", lone_node.run("log", "--min-rows", 5000).stderr)
-        return said and position(said[1]) >= position(commit["lsn"])
+        return not lone_node.json("log", "--min-rows", 1000)
 
     eventually("the commit's log expires", expired)
-    reach = re.search(r"reaches from (\w+/\w+)", lone_node.run("log", "--min-rows", 5000).stderr)
+    notes = lone_node.run("log", "--min-rows", 1000).stderr
+    assert "has expired" in notes
+    reach = re.search(r"reaches from (\w+/\w+)", notes)
     assert reach and position(reach[1]) >= position(commit["lsn"])
 
 
