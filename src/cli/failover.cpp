@@ -8,7 +8,7 @@ namespace tideline::cli {
 namespace {
 
 // The one with the best log, so that the least has to be fetched. A barred one is the last resort.
-Result<const NodeView*> choose_successor(const Survey& survey) {
+Result<const NodeView*> choose_successor(const Survey& survey, bool accept_data_loss) {
   const auto merit = [&](const NodeView& node) {
     return std::tuple(!survey.record || !survey.record->is_barred(node.member.name),
                       node.status.at("timeline").get<std::uint64_t>(), node.position("flushed_lsn"),
@@ -20,6 +20,7 @@ Result<const NodeView*> choose_successor(const Survey& survey) {
     if (survey.primary() != nullptr && survey.record && survey.record->is_barred(node.member.name)) continue;
     if (able && (best == nullptr || merit(node) > merit(*best))) best = &node;
   }
+  if (best == nullptr && accept_data_loss) best = survey.primary();
   if (best != nullptr) return best;
   return fail(ErrorCode::kUnavailable, "no standby can take over; start one, or restore from the repository");
 }
@@ -80,8 +81,9 @@ Json json_of(const Losses& losses, bool accept_data_loss) {
 
 Result<Failover> plan_failover(const ShardLink& link, const Survey& survey, const FailoverWish& wish) {
   for (const std::string& name : wish.losses.members) TRY(survey.require_member(name));
-  const Member successor =
-      TRY(wish.to.empty() ? choose_successor(survey) : survey.require_answering(wish.to))->member;
+  const Member successor = TRY(wish.to.empty() ? choose_successor(survey, wish.accept_data_loss)
+                                               : survey.require_answering(wish.to))
+                               ->member;
   const Json plan = TRY(ask_for_plan(link, survey, successor, wish.losses.members));
   const bool may_lose = plan.at("may_lose");
   // The loss is accepted for the members that are named here, and not for one that falls silent later.

@@ -16,6 +16,7 @@
 #include "node/roles/handover.h"
 #include "node/roles/leader.h"
 #include "node/roles/manual_rewind.h"
+#include "node/roles/membership.h"
 #include "node/roles/notices.h"
 #include "node/roles/record_recovery.h"
 #include "node/roles/roles.h"
@@ -40,15 +41,11 @@ class RunningNode final : public Node {
         standing_(config_.name,
                   [this](NodeReport& report) {
                     storage_.describe(report);
-                    const RecordMonitor& monitor = links_.records.monitor();
-                    report.monitors_record = monitor.unbroken(now());
-                    report.monitor_broken = monitor.broken(now());
-                    report.awaits_monitor = !monitor.has_begun();
+                    report.gives_notice = true;
                     report.notice = links_.notice.newest();
-                    // See Leader::watch_for_successor().
-                    if (report.notice != NoticeFile::kUnreadable &&
-                        has_leapt_past(report.notice, report.record_generation))
-                      report.led_generation = std::max(report.led_generation, report.notice);
+                    // Its giver had read a record of that epoch.
+                    if (report.notice != NoticeFile::kUnreadable)
+                      report.led_generation = std::max(report.led_generation, epoch_of(report.notice));
                     report.reaches_etcd = links_.records.answers();
                     if (const auto open = service_.replaying.borrow())
                       report.replayed = open->cache().applied();
@@ -180,33 +177,15 @@ class RunningNode final : public Node {
   }
   Result<> set_barred(const std::string& name, bool bar, bool accept_one_copy) override {
     const std::scoped_lock lock(members_mutex_);
-    if (bar && !accept_one_copy) TRY(check_copies_without(standing_, links_, name));
+    if (bar && !accept_one_copy) TRY(check_copies_without(standing_, links_, name, standing_.stopping()));
     return change_record([&](ShardRecord& record) { return record.set_barred(name, bar); });
   }
   Result<> add_member(const Member& member, bool barred) override {
-    return change_record([&](ShardRecord& record) -> Result<> {
-      const ShardRecord before = record;
-      TRY(record.add_member(member));
-      if (barred) (void)record.set_barred(member.name, true);  // Unless it is needed to save writes.
-      // One that was cut off may hold an old record, whose notices must stay open.
-      if (links_.records.monitor().unbroken(now())) record.begin_epoch();
-      return links_.joined ? give_notice(links_, before, record, standing_.stopping()) : Result<>();
-    });
+    return add_to_shard(standing_, links_, service_, member, barred);
   }
   Result<> remove_member(const std::string& name, bool accept_one_copy) override {
     const std::scoped_lock lock(members_mutex_);
-    const bool was_member = TRY(links_.records.refresh(standing_.stopping())).member(name) != nullptr;
-    const auto remove = [&] {
-      return change_record([&](ShardRecord& record) {
-        // The last standby leaves together with its seat.
-        return was_member && record.member(name) == nullptr ? Result<>() : record.remove_member(name);
-      });
-    };
-    const auto leader = service_.leader.borrow();
-    if (!leader) TRY(check_before_removal(standing_, links_, name));
-    if (!accept_one_copy) TRY(check_copies_without(standing_, links_, name));
-    if (!leader || name == config_.name) return remove();
-    return leader->sync_keeper().without(name, remove, leader.recalled());
+    return remove_from_shard(standing_, links_, service_, name, accept_one_copy);
   }
   Result<ShardRecord> recover_record(const Losses& losses, bool accept_data_loss) override {
     auto recovered = recover_shard_record(standing_, links_, losses, accept_data_loss);

@@ -65,8 +65,8 @@ class Node {
   // Without `accepted`, it gives up no saved write.
   [[nodiscard]] virtual Result<> failover(const std::optional<Losses>& accepted, const Losses& lost) = 0;
 
-  // On any node. Removing a member of the sync set needs the primary. For `accept_one_copy`, see
-  // shard/whole_copies.h.
+  // On any node. Adding a member, or removing one of the sync set, needs the primary. For `accept_one_copy`,
+  // see shard/whole_copies.h.
   [[nodiscard]] virtual Result<> set_paused(bool paused) = 0;
   [[nodiscard]] virtual Result<> set_barred(const std::string& name, bool bar, bool accept_one_copy) = 0;
   [[nodiscard]] virtual Result<> add_member(const Member& member, bool barred) = 0;

@@ -31,7 +31,8 @@ RanOn ran_on_between(const EtcdProcesses& noted, const EtcdProcesses& present) {
   return ran_on;
 }
 
-Result<> Continuity::note(const EtcdProcesses& seen, const std::stop_token& stop) const {
+Result<> Continuity::note(const Step& prove, const std::stop_token& stop) const {
+  const EtcdProcesses seen = etcd_.processes(stop);
   if (!seen.are_majority()) return fail(ErrorCode::kUnavailable, "most members of etcd show no metrics");
   const Result<EtcdEntry> stored = etcd_.get(key_, stop);
   if (!stored && stored.error().code != ErrorCode::kNotFound) return fail(stored.error());
@@ -39,15 +40,16 @@ Result<> Continuity::note(const EtcdProcesses& seen, const std::stop_token& stop
   if (const EtcdProcesses noted = stored ? decode(stored->value) : EtcdProcesses();
       noted.members == seen.members && std::ranges::includes(noted.running, seen.running))
     return {};
+  TRY(prove());
   const Json json = {{"members", seen.members}, {"running", seen.running}};
   TRY(etcd_.swap(key_, stored ? stored->revision : 0,
                  json.dump(-1, ' ', false, Json::error_handler_t::replace), stop));
   return {};
 }
 
-RanOn Continuity::ran_on(const std::stop_token& stop) const {
+RanOn Continuity::ran_on(const Step& read_record, const std::stop_token& stop) const {
   const Result<EtcdEntry> stored = etcd_.get(key_, stop);
-  return stored ? ran_on_between(decode(stored->value), etcd_.processes(stop)) : RanOn();
+  return stored && read_record() ? ran_on_between(decode(stored->value), etcd_.processes(stop)) : RanOn();
 }
 
 }  // namespace tideline

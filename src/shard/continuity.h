@@ -3,6 +3,7 @@
 // speaks only for each one's own machine: one member on an older disk and one that lags outvote a third.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "shard/etcd.h"
@@ -21,9 +22,12 @@ class Continuity {
  public:
   Continuity(Etcd& etcd, std::string key) : etcd_(etcd), key_(std::move(key)) {}
 
-  // The record must be known to be current at some time after `seen` was taken.
-  [[nodiscard]] Result<> note(const EtcdProcesses& seen, const std::stop_token& stop) const;
-  [[nodiscard]] RanOn ran_on(const std::stop_token& stop) const;
+  using Step = std::function<Result<>()>;
+
+  // Notes the present processes, if they are not noted yet, and `prove` then shows the record to be current.
+  [[nodiscard]] Result<> note(const Step& prove, const std::stop_token& stop) const;
+  // Those that were noted before `read_record` ran, and still run after it.
+  [[nodiscard]] RanOn ran_on(const Step& read_record, const std::stop_token& stop) const;
 
  private:
   Etcd& etcd_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "log/record.h"
 #include "shard/sync_set.h"
 
 namespace tideline {
@@ -92,7 +93,8 @@ LogTip tip_of(const ShardRecord& record, const NodeReport& report) {
   // Before the first election, a restored folder's timelines are not this shard's, and all count.
   if (record.timeline != Timeline{}) {
     for (const History::Entry& entry : report.history.entries()) {
-      if (entry.timeline.number > record.timeline.number) end = std::min(end, entry.start);
+      if (entry.timeline.number >= record.timeline.number && entry.timeline != record.timeline)
+        end = std::min(end, entry.start);
     }
   }
   return {report.history.timeline_until(end), end};
@@ -152,11 +154,27 @@ bool predates_rollback(const ShardRecord& record, const NodeReport& node) {
   return node.history.newest().number < record.last_rollback();
 }
 
+Timeline last_written(const NodeReport& report) {
+  Timeline last;
+  for (const auto& [timeline, start] : report.history.entries()) {
+    const Lsn end = std::min(report.end, report.history.next_branch_after(start));
+    if (end > start + record_bytes(sizeof(WallTime), 0)) last = timeline;
+  }
+  return last;
+}
+
+bool has_forgotten_timeline(const NodeReport& report, const History& history, const ShardRecord& record) {
+  const Timeline written = last_written(report);
+  return report.sound && written.number > record.lossy_timeline &&
+         std::ranges::count(history.entries(), written, &History::Entry::timeline) == 0;
+}
+
 bool outdates(const NodeReport& report, const ShardRecord& record) {
   // Before the first election, a restored folder's timelines are not this shard's.
-  const bool unclaimed_log =
-      record.timeline != Timeline{} && report.history.newest().number > record.claimed.number;
-  return unclaimed_log || report.newest_generation() > record.generation;
+  const bool later_log =
+      record.timeline != Timeline{} && (report.history.newest().number > record.claimed.number ||
+                                        last_written(report).number > record.timeline.number);
+  return later_log || report.newest_generation() > record.generation;
 }
 
 ShardRecord with_claim(ShardRecord record, const std::string& claimant, Reports reports, std::uint64_t id) {
@@ -164,7 +182,6 @@ ShardRecord with_claim(ShardRecord record, const std::string& claimant, Reports 
   for (const NodeReport& report : reports) newest = std::max(newest, report.history.newest().number);
   record.claimed = {newest + 1, id};
   record.claimant = claimant;
-  record.begin_epoch();
   return record;
 }
 
@@ -190,7 +207,8 @@ Result<> record_leadership(ShardRecord& record, Timeline timeline, const Seat& p
   record.awaits_archive = false;
   record.stopped_at.reset();
   record.sync_set = names_of(sync_set);
-  record.incarnations = {{primary.name, primary.incarnation}};
+  std::erase_if(record.incarnations, [](const auto& named) { return named.second == kAbsent; });
+  record.incarnations[primary.name] = primary.incarnation;
   for (const Seat& seat : sync_set) record.incarnations[seat.name] = seat.incarnation;
   return {};
 }
@@ -270,7 +288,7 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
   if (const Names needed = still_needed(record, reports, lost);
       !needed.empty() && mandate != Mandate::kAcceptDataLoss && !may_abandon_timeline(record, reports)) {
     if (record.last_rollback() != 0 && record.last_rollback() == record.timeline.number &&
-        record.sync_set.empty() && record.incarnations.empty()) {
+        record.sync_set.empty()) {
       return wait_because(fmt::format("the shard was rolled back; waiting for {} to {}", record.primary,
                                       record.restored_timeline == record.timeline.number
                                           ? "start on the folder that was restored for that"

@@ -26,10 +26,9 @@ struct NodeReport {
   Lsn ceiling;  // Its log cannot be cut below here without a rewind.
   Lsn owed;     // Log up to here is saved. While its own ends earlier, it may have dropped or lost the rest.
   bool trusted = false;
-  bool sound = false;            // Replay alone makes its pages usable.
-  bool monitors_record = false;  // For these three, see RecordMonitor.
-  bool monitor_broken = false;
-  bool awaits_monitor = false;
+  bool sound = false;         // Replay alone makes its pages usable.
+  bool gives_notice = false;  // It runs a release after 0.5.0.
+  bool was_cut_off = false;   // It runs 0.5.0, and may have been deposed without knowing.
 
   // These decide only when to try, and who.
   bool leading = false;  // It is primary on `promised`, or campaigns for it.
@@ -68,7 +67,7 @@ using Reports = std::span<const NodeReport>;
 
 [[nodiscard]] const NodeReport* report_of(Reports reports, std::string_view name);
 
-// Leaves out timelines newer than the recorded one, which hold nothing but their start records.
+// Leaves out rivals of the recorded timeline, and newer ones. Those hold no saved write, or see outdates().
 [[nodiscard]] LogTip tip_of(const ShardRecord& record, const NodeReport& report);
 
 // Step 3: the nodes that must still answer before the best of `reports` is known to hold every saved
@@ -88,6 +87,14 @@ using Reports = std::span<const NodeReport>;
 
 // Whether it has yet to rewind or resync after a rollback.
 [[nodiscard]] bool predates_rollback(const ShardRecord& record, const NodeReport& node);
+
+// The newest timeline on which the log has more than a start record, and which etcd must so have recorded.
+[[nodiscard]] Timeline last_written(const NodeReport& report);
+
+// Whether following a leader with `history` would cut such a timeline away, though no loss was accepted
+// since.
+[[nodiscard]] bool has_forgotten_timeline(const NodeReport& report, const History& history,
+                                          const ShardRecord& record);
 
 // Whether the node shows that there was a newer record. A standby follows a timeline before it reads of it in
 // etcd.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "shard/notice.h"
 #include "shard/sync_set.h"
 
 namespace tideline {
@@ -110,59 +109,6 @@ Result<> require_all_archived(const ShardRecord& record, const ArchivedLog& arch
       "primary last. To give up "
       "the later commits without a copy, add --accept-data-loss",
       archive.end, doubt);
-}
-
-Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_hosts, const RanOn& ran_on) {
-  const bool is_new = record.timeline == Timeline();
-  if (record.members.size() == 1 && !is_new) return Doubt::kSlight;  // It may be an older copy of itself.
-  const Names unheard = unheard_members(record, reports);
-  const auto is_member = [&](const std::string& name) { return record.member(name) != nullptr; };
-  // The place in etcd of a node that has left is on a machine that nobody hears, or went to any other node.
-  const bool has_unknown_host =
-      std::ranges::any_of(etcd_hosts, is_member) && !std::ranges::all_of(etcd_hosts, is_member);
-  const auto hosts_etcd = [&](const std::string& name) {
-    return has_unknown_host || std::ranges::count(etcd_hosts, name) > 0;
-  };
-  // Following a primary that was itself cut off makes a node trusted, but shows nothing of the record.
-  const auto restarted = [](const NodeReport& node) { return !node.trusted || node.awaits_monitor; };
-  const auto may_be_older = [&](const NodeReport& node) {
-    return restarted(node) && hosts_etcd(node.name) && !ran_on.all && !ran_on.members.contains(node.name);
-  };
-  // Who is silent does not matter: a node that answers may have been down while its member of etcd voted.
-  const bool etcd_may_be_older = !unheard.empty() && std::ranges::any_of(reports, may_be_older);
-  // Its first election gives no notice, and nobody has kept watch.
-  if (is_new) return etcd_may_be_older ? Doubt::kUntilHeard : Doubt::kNone;
-  if (etcd_may_be_older) {
-    if (is_open(std::ranges::max(reports, {}, &NodeReport::notice).notice, record)) return Doubt::kUntilHeard;
-    // Writes that needed no notice are on two savers. A process that the record names began before it.
-    const Names savers = savers_of(record);
-    const auto saves = [&](const std::string& name) { return std::ranges::count(savers, name) > 0; };
-    const auto may_hide_writes = [&](const NodeReport& node) {
-      const bool named =
-          node.incarnation != Incarnation::kNone && record.seat(node.name).incarnation == node.incarnation;
-      return may_be_older(node) && !named &&
-             (unheard.size() > 1 || (saves(node.name) && saves(unheard.front())));
-    };
-    if (std::ranges::any_of(reports, may_hide_writes))
-      return std::ranges::all_of(reports, restarted) ? Doubt::kUntilHeard : Doubt::kUnlessWatched;
-  }
-  const bool unheard_pair = std::ranges::any_of(unheard, [&](const std::string& one) {
-    return std::ranges::any_of(unheard,
-                               [&](const std::string& other) { return may_be_sync(record, one, other); });
-  });
-  // Only the primary changes the sync set, and an election without it fences the whole set.
-  const auto heard = [&](const std::string& name) { return report_of(reports, name) != nullptr; };
-  const bool would_know =
-      heard(record.primary) && (record.sync_set.empty() || std::ranges::any_of(record.sync_set, heard));
-  // A machine that is put back with its memory keeps its processes, so this needs a watch even if all ran on.
-  if (unheard_pair && !would_know) return Doubt::kUnlessWatched;
-  if ((unheard_pair && !ran_on.all) || etcd_may_be_older) return Doubt::kUnlessWitnessed;
-  return unheard.size() > 1 ? Doubt::kSlight : Doubt::kNone;
-}
-
-bool is_dispelled(Doubt doubt, bool by_monitor, bool by_repository) {
-  return doubt <= Doubt::kSlight || (by_monitor && doubt != Doubt::kUntilHeard) ||
-         (by_repository && doubt == Doubt::kUnlessWitnessed);
 }
 
 }  // namespace tideline

@@ -13,6 +13,8 @@ struct Losses {
   bool repository = false;
   bool may_return = false;  // The members are only removed, so their machines may start again as they were.
   bool second_repository = false;
+
+  [[nodiscard]] Names gone_for_good() const { return may_return ? Names() : members; }
 };
 
 [[nodiscard]] Names unheard_members(const ShardRecord& record, Reports reports);
@@ -49,7 +51,6 @@ inline constexpr std::uint64_t kRecoveryLeap = 1'000'000 * kGenerationsAnEpoch;
 struct ArchivedLog {
   History history;
   Lsn end;
-  std::uint64_t notice = 0;  // The repository's newest, from a glance. See notice.h.
 
   [[nodiscard]] NodeReport as_report() const {
     return {.name = "the archive", .history = history, .end = end};
@@ -62,19 +63,5 @@ struct ArchivedLog {
 // Before every member's log is given up: kConflict unless the archive has all that was acknowledged. Only the
 // last primary's own word shows how much that is, and that it has stopped saving.
 [[nodiscard]] Result<> require_all_archived(const ShardRecord& record, const ArchivedLog& archive);
-
-// Only the record's word says that `reports` hold every saved byte, and an etcd that has gone back in time
-// gives that word wrongly. This is how much else must speak for it.
-enum class Doubt : std::uint8_t {
-  kNone,             // Any two nodes that could have saved a write include one that is heard.
-  kSlight,           // A glance at the archive, which need not answer.
-  kUnlessWitnessed,  // The repository must agree, or a node must have kept its RecordMonitor.
-  kUnlessWatched,    // Only the RecordMonitor will do: a later change need have left no other trace.
-  kUntilHeard,       // One older disk could explain all that is heard, and has taken etcd back with it.
-};
-// `etcd_hosts` are the members of the shard's own etcd, which go by the names of their machines' nodes.
-[[nodiscard]] Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_hosts,
-                                const RanOn& ran_on = {});
-[[nodiscard]] bool is_dispelled(Doubt doubt, bool by_monitor, bool by_repository);
 
 }  // namespace tideline

@@ -57,6 +57,9 @@ Result<ShardRecord> record_of(const Json& sealed) {
   for (const auto& [name, id] : json.value("incarnations", std::map<std::string, std::string>()))
     record.incarnations[name] = Incarnation{std::stoull(id)};
   record.generation = json.at("generation");
+  record.confirmed = json.value("confirmed", false);
+  record.departed = json.value("departed", std::uint64_t{0});
+  record.all_give_notice = json.value("all_give_notice", false);
   record.growing = json.value("growing", false);
   if (const Json closed_at = json.value("closed_at", Json()); !closed_at.is_null()) {
     record.closed_at = {timeline_of(closed_at.at("timeline")),
@@ -161,6 +164,8 @@ Result<> ShardRecord::remove_member(std::string_view node) {
   }
   std::erase_if(members, [&](const Member& present) { return present.name == node; });
   std::erase(barred, node);
+  incarnations.erase(std::string(node));
+  ++departed;
   if (members.size() == 1) closed_at.reset();
   return {};
 }
@@ -199,6 +204,9 @@ Bytes ShardRecord::encode() const {
                      {"primary", primary},
                      {"sync_set", sync_set},
                      {"incarnations", ids},
+                     {"confirmed", confirmed},
+                     {"departed", departed},
+                     {"all_give_notice", all_give_notice},
                      {"growing", growing},
                      {"closed_at", closed_at ? to_json(*closed_at) : Json()},
                      {"upgraded", upgraded},
@@ -247,7 +255,7 @@ Result<ShardRecord> ShardStore::create(ShardRecord record) {
   if (created->id != record.id)
     return fail(ErrorCode::kExists, "etcd already has a shard named {}; choose another name", record.name);
   // Without the note, the first election may wait for every member.
-  for (int tries = 0; tries < kNoteTries && !continuity_of(record.name).note(etcd_->processes({}), {});)
+  for (int tries = 0; tries < kNoteTries && !continuity_of(record.name).note([] { return Result<>(); }, {});)
     ++tries;
   return created;
 }

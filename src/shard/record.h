@@ -20,6 +20,11 @@ namespace tideline {
 inline constexpr std::size_t kMaxMembers = 16;
 inline constexpr std::uint64_t kGenerationsAnEpoch = 1'000'000;
 
+// The first generation of the same epoch.
+[[nodiscard]] inline std::uint64_t epoch_of(std::uint64_t generation) {
+  return generation - generation % kGenerationsAnEpoch;
+}
+
 struct Member {
   std::string name;
   std::string zone;
@@ -61,8 +66,13 @@ struct ShardRecord {
   Timeline timeline;    // Zero until the first election ends.
   std::string primary;  // Before that, the member that starts the shard.
   Names sync_set;
-  // Of the primary and the sync set. A record that version 0.2.1 wrote has none.
+  // The process of each member. Until 0.5.0 only the primary and the sync set had one, and in 0.2.1 nobody.
   std::map<std::string, Incarnation> incarnations;
+
+  // For these three, see rivals.h. 0.5.0 drops them when it writes.
+  bool confirmed = false;        // The primary has ruled out a rival since this epoch began.
+  std::uint64_t departed = 0;    // So many members were removed since it last did.
+  bool all_give_notice = false;  // No member runs 0.5.0 or earlier.
 
   // The primary was the only member, and goes on saving alone until one that was added can join the set.
   bool growing = false;
@@ -109,8 +119,11 @@ struct ShardRecord {
 
   // For a change of who may save writes, by one who knows this record to be current. Any other swap stays in
   // its epoch, so it cannot make an old record pass for a later one.
-  void begin_epoch() { generation = epoch_start() + kGenerationsAnEpoch; }
-  [[nodiscard]] std::uint64_t epoch_start() const { return generation - generation % kGenerationsAnEpoch; }
+  void begin_epoch() {
+    generation = epoch_start() + kGenerationsAnEpoch;
+    confirmed = false;
+  }
+  [[nodiscard]] std::uint64_t epoch_start() const { return epoch_of(generation); }
 
   // The rules for membership. Each changes nothing when it fails.
   [[nodiscard]] Result<> add_member(const Member& added);

@@ -19,10 +19,10 @@ Result<ShardRecord> with_rollback(ShardRecord record, const std::string& leader,
   record.claimed = record.timeline = timeline;
   record.claimant = record.primary = leader;
   record.sync_set.clear();
-  record.incarnations.clear();
   for (const std::string& name : lost) {
     if (record.member(name) != nullptr) TRY(record.remove_member(name));
   }
+  record.departed = 0;
   record.awaits_archive = record.growing = false;
   record.closed_at.reset();
   // No node may run that could lift a bar, and it takes two to save a write.

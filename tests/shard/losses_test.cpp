@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
-#include "shard/record_monitor.h"
 #include "shard/sync_set.h"
 #include "support/support.h"
 
@@ -78,123 +77,6 @@ TEST(Losses, ASeatThatStandsInHoldsNoSecondCopy) {
   EXPECT_FALSE(require_no_sole_holder(record, one_log(first(), 100), first()));
 }
 
-NodeReport running(std::string name) { return {.name = std::move(name), .trusted = true}; }
-
-TEST(Losses, TheLossOfOneNodeNeedsNoArchiveWhileTheOthersKeptRunning) {
-  const Names hosts{"n1", "n2", "n3"};
-  EXPECT_EQ(doubt_about(on(kFirst), std::vector{running("n2"), running("n3"), running("n4")}, hosts),
-            Doubt::kNone);
-  EXPECT_EQ(doubt_about(on(kFirst), std::vector{running("n2"), running("n3")}, hosts), Doubt::kUnlessWatched);
-  ShardRecord record = on(kFirst);
-  record.sync_set = {"n2"};
-  EXPECT_EQ(doubt_about(record, std::vector{running("n1"), running("n2")}, hosts), Doubt::kUnlessWitnessed);
-  EXPECT_EQ(doubt_about(record, std::vector{running("n1"), running("n3")}, hosts), Doubt::kUnlessWatched);
-}
-
-TEST(Losses, TheNodesOfOneZoneSaveNothingBetweenThem) {
-  ShardRecord record = on(kFirst);
-  record.members = {{"n1", "a"}, {"n2", "b"}, {"n3", "c"}, {"n4", "a"}};
-  EXPECT_EQ(doubt_about(record, std::vector{running("n2"), running("n3")}, {}), Doubt::kSlight);
-}
-
-TEST(Losses, AMachineThatRestartedMayHaveTakenItsEtcdBack) {
-  ShardRecord record = on(kFirst);
-  record.sync_set = {"n2"};
-  std::vector<NodeReport> reports{{"n1"}, {"n2"}, {"n4"}};
-  EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUnlessWitnessed);
-  EXPECT_EQ(doubt_about(record, reports, {"n1"}), Doubt::kUnlessWitnessed);
-  EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n4"}), Doubt::kUnlessWitnessed);
-  EXPECT_EQ(doubt_about(record, reports, {}), Doubt::kNone);
-  reports[2].notice = record.generation - 1;
-  EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUnlessWitnessed);
-  reports[2].notice = record.generation;
-  EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUntilHeard);
-}
-
-TEST(Losses, ThePlaceInEtcdOfANodeThatLeftMayBeAnywhere) {
-  ShardRecord record = on(kFirst);
-  record.sync_set = {"n2"};
-  const Names hosts{"left", "n1", "n2"};
-  std::vector<NodeReport> reports{{"n1"}, {"n2"}, {"n4"}};
-  EXPECT_EQ(doubt_about(record, reports, hosts), Doubt::kUnlessWitnessed);
-  EXPECT_EQ(doubt_about(record, reports, {"e1", "e2", "e3"}), Doubt::kNone);
-  reports = {running("n1"), running("n2"), {"n4"}};
-  EXPECT_EQ(doubt_about(record, reports, hosts), Doubt::kUnlessWitnessed);
-  reports.back() = running("n4");
-  EXPECT_EQ(doubt_about(record, reports, hosts), Doubt::kNone);
-}
-
-TEST(Losses, OnlyAChangeOfRolesClosesANotice) {
-  ShardRecord record = on(kFirst);
-  record.sync_set = {"n2"};
-  const Names hosts{"n1", "n2", "n3"};
-  std::vector<NodeReport> reports{{"n1"}, {"n2"}, {.name = "n4", .notice = record.generation}};
-  record.generation += 2;
-  EXPECT_EQ(doubt_about(record, reports, hosts), Doubt::kUntilHeard);
-  must(record_leadership(record, kFirst, {"n1"}, {{"n2"}}));
-  EXPECT_EQ(doubt_about(record, reports, hosts), Doubt::kUnlessWitnessed);
-  record.generation = 57;  // As 0.3.0 left it.
-  reports[2].notice = 0;
-  EXPECT_EQ(doubt_about(record, reports, hosts), Doubt::kUnlessWitnessed);
-}
-
-TEST(Losses, WritesThatNeededNoNoticeMayBeOnAnUnheardSaverAndAnOlderDisk) {
-  ShardRecord record = on(kFirst);
-  record.sync_set = {"n2", "n3"};
-  const Names hosts{"n1", "n2", "n3"};
-  EXPECT_EQ(doubt_about(record, std::vector<NodeReport>{{"n1"}, {"n2"}, {"n4"}}, hosts), Doubt::kUntilHeard);
-  EXPECT_EQ(doubt_about(record, std::vector{running("n1"), {"n2"}, {"n4"}}, hosts), Doubt::kUnlessWatched);
-  record.incarnations["n2"] = Incarnation{5};
-  EXPECT_EQ(doubt_about(record, std::vector{running("n1"), {"n2", Incarnation{5}}, {"n4"}}, hosts),
-            Doubt::kUnlessWitnessed);
-  record.sync_set = {"n3"};
-  EXPECT_EQ(doubt_about(record, std::vector{running("n1"), {"n2"}, {"n4"}}, hosts), Doubt::kUnlessWitnessed);
-}
-
-TEST(Losses, TwoUnheardMembersAndAnOlderDiskMayBeAllTheWitnessesOfANotice) {
-  ShardRecord record = on(kFirst);
-  record.sync_set = {"n2"};
-  EXPECT_EQ(doubt_about(record, std::vector<NodeReport>{{"n1"}, {"n2"}}, {"n1"}), Doubt::kUntilHeard);
-  EXPECT_EQ(doubt_about(record, std::vector{{"n1"}, running("n2")}, {"n1"}), Doubt::kUnlessWatched);
-}
-
-TEST(Losses, FollowingAPrimaryThatWasCutOffClearsNoOlderDisk) {
-  std::vector reports{running("n2"), running("n3"), running("n4")};
-  reports[0].awaits_monitor = true;
-  ShardRecord record = on(kFirst);
-  record.sync_set = {"n3"};
-  EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUnlessWitnessed);
-}
-
-TEST(Losses, AnyMemberMayHaveJoinedAnEmptySyncSetWithoutANotice) {
-  const std::vector<NodeReport> reports{{"n1"}, {"n2"}, {"n4"}};
-  EXPECT_EQ(doubt_about(on(kFirst), reports, {"n1", "n2", "n3"}), Doubt::kUntilHeard);
-  EXPECT_EQ(doubt_about(on(kFirst), reports, {}), Doubt::kNone);
-}
-
-TEST(Losses, AFirstElectionMayHaveBeenUndoneByAnOlderDisk) {
-  const std::vector<NodeReport> reports{{"n1"}, {"n2"}, {"n4"}};
-  EXPECT_EQ(doubt_about(on({}), reports, {"n1", "n2", "n3"}), Doubt::kUntilHeard);
-  EXPECT_EQ(doubt_about(on({}), reports, {"n1", "n2", "n3"}, {.members = {"n1", "n2"}}), Doubt::kNone);
-}
-
-TEST(Losses, AMemberOfEtcdThatRanOnClearsOnlyItsOwnMachine) {
-  ShardRecord record = on(kFirst);
-  record.sync_set = {"n2", "n3"};
-  const Names hosts{"n1", "n2", "n3"};
-  const std::vector<NodeReport> reports{{"n1"}, {"n2"}, {"n4"}};
-  EXPECT_EQ(doubt_about(record, reports, hosts, {.members = {"n2", "n3"}}), Doubt::kUntilHeard);
-  EXPECT_EQ(doubt_about(record, reports, hosts, {.members = {"n1", "n2"}}), Doubt::kNone);
-}
-
-TEST(Losses, OnlyAllOfEtcdStandsInForTheRepository) {
-  ShardRecord record = on(kFirst);
-  record.sync_set = {"n2"};
-  const std::vector<NodeReport> reports{{"n1"}, {"n2"}};
-  EXPECT_EQ(doubt_about(record, reports, {}, {.members = {"e1", "e2"}}), Doubt::kUnlessWitnessed);
-  EXPECT_EQ(doubt_about(record, reports, {}, {.all = true}), Doubt::kSlight);
-}
-
 TEST(Continuity, NeedsTheSameProcessesForMostMembersOfBothTimes) {
   const EtcdProcesses noted{3, {"a1", "b1", "c1"}};
   const auto ran_on = [](const EtcdProcesses& before, EtcdProcesses present) {
@@ -209,49 +91,6 @@ TEST(Continuity, NeedsTheSameProcessesForMostMembersOfBothTimes) {
   EXPECT_EQ(ran_on(noted, {1, {"a1"}}), "");
   EXPECT_EQ(ran_on({1, {"a1"}}, noted), "");
   EXPECT_EQ(ran_on({}, {}), "");
-}
-
-TEST(RecordMonitor, EndsWithAGapUntilAPartnerIsHeardAfresh) {
-  const Instant start = Instant() + 1h;
-  RecordMonitor monitor([] { return Duration(); });
-  monitor.read_record(start);
-  EXPECT_FALSE(monitor.unbroken(start));
-  monitor.heard_partner(start);
-  for (int second = 1; second <= 20; ++second) monitor.read_record(start + second * 1s);
-  EXPECT_TRUE(monitor.unbroken(start + 21s));
-  EXPECT_FALSE(monitor.unbroken(start + 30s));
-  monitor.heard_partner(start + 30s);
-  monitor.read_record(start + 33s);
-  EXPECT_FALSE(monitor.unbroken(start + 33s));
-  monitor.heard_partner(start + 34s);
-  EXPECT_TRUE(monitor.unbroken(start + 34s));
-}
-
-TEST(RecordMonitor, ASuspensionOfTheMachineIsAGap) {
-  static Duration suspended;
-  suspended = {};
-  const Instant start = Instant() + 1h;
-  RecordMonitor monitor([] { return suspended; });
-  monitor.heard_partner(start);
-  suspended = 1min;
-  EXPECT_FALSE(monitor.unbroken(start));
-  monitor.heard_partner(start + 1s);
-  EXPECT_FALSE(monitor.unbroken(start + 1s));
-  monitor.heard_partner(start + 4s);
-  EXPECT_TRUE(monitor.unbroken(start + 4s));
-}
-
-TEST(RecordMonitor, ANewPrimaryBelievesItsNewStreamsAtOnceButNotAfterALaterGap) {
-  const Instant start = Instant() + 1h;
-  RecordMonitor monitor([] { return Duration(); });
-  monitor.heard_partner(start);
-  monitor.read_record(start + 10s);
-  monitor.streams_begin(start + 10100ms);
-  EXPECT_FALSE(monitor.unbroken(start + 10100ms));
-  monitor.heard_partner(start + 10200ms);
-  EXPECT_TRUE(monitor.unbroken(start + 10300ms));
-  monitor.heard_partner(start + 20s);
-  EXPECT_FALSE(monitor.unbroken(start + 20s));
 }
 
 TEST(Losses, OnlyTheLastPrimarysStopShowsThatAllIsArchived) {

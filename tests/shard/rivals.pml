@@ -85,7 +85,7 @@ hidden byte n, t, ok, rival, suspects, unnamed, extra, answers, best, rank, best
 #define SELF (10 * ME.process + i)
 #define NAMED(r, n) (record[r].named[n] == node[n].process)
 #define SAVERS(r) (record[r].sync | BIT(record[r].primary))
-#define SIZE(r) (COUNT(record[r].members) + record[r].departed)
+#define SIZE(r) COUNT(record[r].members)
 #define IS_RIVALS(r, n) (notice[n] >= record[r].epoch && giver[n] != SELF)
 
 inline derive(from) {
@@ -224,7 +224,7 @@ inline seat() {
   EACH(n) { WHEN(ok && HAS(seats, n), follow(n)) }
   WHEN(ok, gather(ME.basis, ME.promised); judge(ME.basis, etcd));
 #ifndef OMIT_NOTICE_OF_SEATS
-  WHEN(ok && ((seats | BIT(i)) & ~SAVERS(etcd)) != 0, give_notice(etcd));
+  WHEN(ok && ((seats | BIT(i)) & ~SAVERS(etcd)) != 0 && (ME.phase == leads || SIZE(etcd) <= 3), give_notice(etcd));
 #endif
   if
   :: ok -> changes = changes + (ME.phase == leads);
@@ -341,6 +341,7 @@ init {
          choose_heard(); choose_one();
          d_step {
            answers = heard & record[etcd].members; judge(etcd, etcd);
+           WHEN(ok && SIZE(etcd) == 4, witnesses = BIT(i) | BIT(REPOSITORY); give_notice(etcd));
 #ifdef UNPROVEN_REMOVAL
            ok = true;
 #endif

@@ -94,7 +94,6 @@ std::vector<std::string> Housekeeping::etcd_troubles() const {
 
 void Housekeeping::watch_etcd(const std::stop_token& stop) {
   for (std::vector<std::string> found; sleep_for(found.empty() ? kEtcdGap : kTroubledEtcdGap, stop);) {
-    if (standing_.view().state == NodeState::kPrimary) links_.records.note_etcd_processes(stop);
     found = links_.records.etcd_troubles(stop);
     if (stop.stop_requested() || found == etcd_troubles()) continue;
     if (found.empty()) report_info("etcd.sound", "etcd is whole again");

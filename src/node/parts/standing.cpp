@@ -79,10 +79,11 @@ bool Standing::end_turn_unless_leading() {
 Result<Promise<Result<>>> Standing::order(Mandate mandate, const Losses& losses) {
   const std::scoped_lock lock(mutex_);
   if (closed_) return fail(ErrorCode::kStopped, "{} is stopping", name_);
-  if (view_.state == NodeState::kPrimary)
+  // One that cannot rule out a rival may be the only node left to take the order.
+  if (view_.state == NodeState::kPrimary && !(starved_ && mandate == Mandate::kAcceptDataLoss))
     return fail(ErrorCode::kInvalid, "{} is already the primary", name_);
-  // A winner may be waiting for the very member that is now declared lost.
-  const bool starts_over = view_.activity == Activity::kLeading && !losses.members.empty();
+  // It may be waiting for the very member that is now declared lost.
+  const bool starts_over = !losses.members.empty();
   if ((is_leading(view_.activity) && !starts_over) || order_)
     return fail(ErrorCode::kConflict, "{} is already campaigning", name_);
   order_ = std::make_shared<Order>(mandate, losses);

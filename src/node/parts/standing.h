@@ -95,7 +95,7 @@ class Standing {
   void read_from_etcd(const ShardRecord& record);
   // For the copy on disk, which says nothing of the present, but shows what etcd once held.
   void remember(const ShardRecord& record);
-  // Following a primary starts a node's RecordMonitor, so it must know what that one knows of etcd.
+  // What a leader knows of etcd shows this node that an older record is not current.
   void led_under(std::uint64_t generation);
   [[nodiscard]] bool informed() const;
   [[nodiscard]] bool may_follow(Timeline timeline) const;

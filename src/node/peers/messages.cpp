@@ -7,10 +7,15 @@ namespace {
 
 constexpr std::array kReportFlags = {&NodeReport::trusted, &NodeReport::sound, &NodeReport::leading,
                                      &NodeReport::hears_primary, &NodeReport::serving};
-constexpr std::array kLaterFlags = {&NodeReport::monitors_record, &NodeReport::copying,
-                                    &NodeReport::reaches_etcd,    &NodeReport::preparing,
-                                    &NodeReport::knows_archive,   &NodeReport::short_of_room,
-                                    &NodeReport::monitor_broken,  &NodeReport::awaits_monitor};
+// The null ones are 0.5.0's.
+constexpr std::array<bool NodeReport::*, 8> kLaterFlags = {nullptr,
+                                                           &NodeReport::copying,
+                                                           &NodeReport::reaches_etcd,
+                                                           &NodeReport::preparing,
+                                                           &NodeReport::knows_archive,
+                                                           &NodeReport::short_of_room,
+                                                           &NodeReport::was_cut_off,
+                                                           nullptr};
 
 Result<> finish(const Decoder& in) {
   if (in.finished()) return {};
@@ -73,7 +78,8 @@ Bytes encode(const NodeReport& report) {
   out_later.put(report.strain_percent)
       .put(static_cast<std::uint8_t>(report.vitals.too_weak))
       .put(report.vitals.load);
-  for (const auto flag : kLaterFlags) out_later.put(static_cast<std::uint8_t>(report.*flag));
+  for (const auto flag : kLaterFlags)
+    out_later.put(static_cast<std::uint8_t>(flag != nullptr && report.*flag));
   put_names(out_later, report.withdrawn);
   out_later.put(static_cast<std::uint8_t>(report.needs.size()));
   for (const auto& [name, from] : report.needs) out_later.put_sized(name).put(from);
@@ -82,7 +88,8 @@ Bytes encode(const NodeReport& report) {
       .put(static_cast<std::uint8_t>(report.inheritance.lineage.size()));
   for (const Incarnation each : report.inheritance.lineage) out_later.put(each);
   out_later.put(static_cast<std::uint8_t>(report.lacks_pages))
-      .put(static_cast<std::uint8_t>(report.has_origin));
+      .put(static_cast<std::uint8_t>(report.has_origin))
+      .put(static_cast<std::uint8_t>(report.gives_notice));
   out.put_sized(later);
   return bytes;
 }
@@ -109,7 +116,9 @@ Result<NodeReport> decode_report(ByteView bytes) {
   report.strain_percent = later.get<std::uint8_t>();
   report.vitals.too_weak = later.get<std::uint8_t>() != 0;
   report.vitals.load = later.get<Load>();
-  for (const auto flag : kLaterFlags) report.*flag = later.get<std::uint8_t>() != 0;
+  for (const auto flag : kLaterFlags) {
+    if (later.get<std::uint8_t>() != 0 && flag != nullptr) report.*flag = true;
+  }
   report.withdrawn = get_names(later);
   for (auto left = later.get<std::uint8_t>(); left > 0 && later.ok(); --left) {
     const std::string name(later.get_sized());
@@ -122,6 +131,7 @@ Result<NodeReport> decode_report(ByteView bytes) {
     report.inheritance.lineage.push_back(later.get<Incarnation>());
   report.lacks_pages = later.get<std::uint8_t>() != 0;
   report.has_origin = later.get<std::uint8_t>() != 0;
+  report.gives_notice = later.get<std::uint8_t>() != 0;
   TRY(finish(in));
   return report;
 }

@@ -7,7 +7,7 @@
 namespace tideline {
 
 enum class Request : MessageType {
-  kProbe = 1,        // Gives a NodeReport.
+  kProbe = 1,        // The generation of a leader's record, or nothing; gives a NodeReport.
   kFence = 2,        // A Fence; gives a NodeReport, made after the promise.
   kAwaitLeader = 3,  // Gives a NodeReport, once the node's campaign has reached streaming or ended.
   kReadLog = 4,      // A LogRequest; gives whole records.
@@ -17,7 +17,7 @@ enum class Request : MessageType {
   kWhoAnswers = 8,      // A member's name; gives the Incarnation at its address.
   kTryDisk = 9,         // A Resource and the Work for that disk; gives nothing if it was done in time.
   kTryProcessor = 10,   // Gives try_processor().
-  kNotice = 11,         // A generation of the record; gives a NodeReport, once that notice is durable.
+  kNotice = 11,         // See shard/notice.h; gives a NodeReport, once that notice is durable.
   kHelpBackup = 20,     // See repo::BackupRunner::help().
   kConfirmSaved = 21,   // Gives Leader::confirmed_saved().
   kHurryArchive = 22,   // Gives nothing, once all that is saved is archived, or after some seconds.

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "log/data_folder.h"
+#include "shard/notice.h"
 
 namespace tideline {
 namespace {
@@ -21,10 +22,11 @@ std::uint64_t stored_in(const Path& file) {
 NoticeFile::NoticeFile(const Path& data_dir)
     : file_(data_dir / data_folder::kNotice), newest_(stored_in(file_)) {}
 
-Result<> NoticeFile::store(std::uint64_t generation) {
+Result<> NoticeFile::store(std::uint64_t notice) {
   const MutexLock lock(writing_);
   if (newest_ == kUnreadable) return fail(ErrorCode::kUnavailable, "{} cannot be read", file_.string());
-  return generation <= newest_ ? Result<>() : write(generation);
+  const std::uint64_t merged = merge_notices(newest_, notice);
+  return merged == newest_ ? Result<>() : write(merged);
 }
 
 void NoticeFile::mend(std::uint64_t generation) {

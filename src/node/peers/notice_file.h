@@ -18,7 +18,7 @@ class NoticeFile {
   // Zero if there is none.
   [[nodiscard]] std::uint64_t newest() const { return newest_; }
   // Durable on return.
-  [[nodiscard]] Result<> store(std::uint64_t generation);
+  [[nodiscard]] Result<> store(std::uint64_t notice);
   // Call it with each generation that etcd gives. An unreadable notice becomes one of that generation: either
   // it was no newer, or etcd has gone back in time and this is the record to doubt.
   void mend(std::uint64_t generation);

@@ -75,6 +75,20 @@ std::optional<Incarnation> Peers::last_seen(const Member& member) {
   return found == seen_.end() ? std::nullopt : std::optional(found->second);
 }
 
+std::optional<bool> Peers::gives_notice(const Member& member) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = gives_notice_.find(stream_name(member.name, member.peer));
+  return found == gives_notice_.end() ? std::nullopt : std::optional(found->second);
+}
+
+Result<NodeReport> Peers::call_for_report(const Member& member, Request request, ByteView payload,
+                                          Instant deadline, const std::stop_token& stop) {
+  NodeReport report = TRY(decode_report(TRY(call(member, request, payload, deadline, stop))));
+  const std::scoped_lock lock(mutex_);
+  gives_notice_[stream_name(member.name, member.peer)] = report.gives_notice;
+  return report;
+}
+
 void Peers::run_errand(std::function<void(const std::stop_token&)> errand) {
   const std::scoped_lock lock(errands_mutex_);
   errands_.remove_if([](const Errand& each) { return each.done.load(); });
@@ -101,9 +115,7 @@ Canvass Peers::canvass(const std::vector<Member>& members, const Question& quest
     ++asked;
     run_errand(
         [=, this, request = question.request, payload = question.payload](const std::stop_token& closing) {
-          auto report = [&]() -> Result<NodeReport> {
-            return decode_report(TRY(call(member, request, payload, given_up, closing)));
-          }();
+          auto report = call_for_report(member, request, payload, given_up, closing);
           const std::scoped_lock lock(inbox->mutex);
           if (report) {
             inbox->answers.reports.push_back(*std::move(report));
@@ -135,7 +147,7 @@ void Peers::keep_warm(const std::vector<Member>& members) {
   for (const Member& member : members) {
     if (member.name == self_.name) continue;
     run_errand([this, member](const std::stop_token& closing) {
-      (void)call(member, Request::kProbe, {}, now() + kShortestErrand, closing);
+      (void)call_for_report(member, Request::kProbe, {}, now() + kShortestErrand, closing);
     });
   }
 }

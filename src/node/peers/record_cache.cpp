@@ -54,7 +54,6 @@ Result<ShardRecord> RecordCache::note(Result<ShardRecord> record) {
   }
   last_read_ = now();
   answers_ = true;
-  monitor_.read_record(now());
   on_read_(*record);
   return record;
 }
@@ -92,36 +91,13 @@ Result<ShardRecord> RecordCache::update(const std::function<Result<>(ShardRecord
 
 std::vector<std::string> RecordCache::etcd_troubles(const std::stop_token& stop) {
   std::vector<std::string> troubles = store_.etcd().troubles(store_.key_of(shard_), stop);
-  if (!ask_for_etcd_hosts(stop)) return troubles;
-  const std::scoped_lock lock(mutex_);
-  for (const std::string& name : unconfigured_hosts_) {
-    if (!name.empty())
-      troubles.push_back(fmt::format("its member {} is missing from this node's settings", name));
+  if (configured_hosts_.empty()) return troubles;
+  for (const EtcdMember& member : store_.etcd().members(stop).value_or(std::vector<EtcdMember>())) {
+    // One that has yet to start has no name.
+    if (!member.name.empty() && std::ranges::count(configured_hosts_, member.name) == 0)
+      troubles.push_back(fmt::format("its member {} is missing from this node's settings", member.name));
   }
   return troubles;
-}
-
-Names RecordCache::etcd_hosts() const {
-  Names hosts = configured_hosts_;
-  const std::scoped_lock lock(mutex_);
-  hosts.insert(hosts.end(), unconfigured_hosts_.begin(), unconfigured_hosts_.end());
-  return hosts;
-}
-
-Result<> RecordCache::ask_for_etcd_hosts(const std::stop_token& stop) {
-  if (configured_hosts_.empty()) return {};
-  Names others;
-  for (const EtcdMember& member : TRY(store_.etcd().members(stop))) {
-    if (std::ranges::count(configured_hosts_, member.name) == 0) others.push_back(member.name);
-  }
-  const std::scoped_lock lock(mutex_);
-  unconfigured_hosts_ = std::move(others);
-  return {};
-}
-
-void RecordCache::note_etcd_processes(const std::stop_token& stop) {
-  const EtcdProcesses seen = store_.etcd().processes(stop);
-  if (refresh(stop) && monitor_.unbroken(now())) (void)store_.continuity_of(shard_).note(seen, stop);
 }
 
 std::optional<ShardRecord> RecordCache::known() const {

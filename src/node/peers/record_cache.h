@@ -11,7 +11,6 @@
 #include "runtime/sync.h"
 #include "runtime/task.h"
 #include "shard/record.h"
-#include "shard/record_monitor.h"
 
 namespace tideline {
 
@@ -35,15 +34,7 @@ class RecordCache {
   [[nodiscard]] Result<ShardRecord> read_unchecked() { return store_.read(shard_); }
   // Through the connections that an election will use, which keeps them open. See Etcd::troubles().
   [[nodiscard]] std::vector<std::string> etcd_troubles(const std::stop_token& stop);
-  // The members of the shard's own etcd: those of the settings, which `node replace` leaves behind for a
-  // while, and those that etcd named when it was last asked. One that has yet to start has an empty name.
-  [[nodiscard]] Names etcd_hosts() const;
-  [[nodiscard]] Result<> ask_for_etcd_hosts(const std::stop_token& stop);
-  // See Continuity. The first is for the primary, and does nothing unless it has kept its RecordMonitor.
-  void note_etcd_processes(const std::stop_token& stop);
-  [[nodiscard]] RanOn etcd_ran_on(const std::stop_token& stop) const {
-    return store_.continuity_of(shard_).ran_on(stop);
-  }
+  [[nodiscard]] Continuity continuity() const { return store_.continuity_of(shard_); }
 
   void set_etcd_password(std::string password) { store_.etcd().set_password(std::move(password)); }
 
@@ -55,7 +46,6 @@ class RecordCache {
   [[nodiscard]] bool answers() const { return answers_; }
   // When etcd last gave or took a record.
   [[nodiscard]] Instant last_read() const { return last_read_; }
-  [[nodiscard]] RecordMonitor& monitor() { return monitor_; }
   // From now on, a thread keeps the copy in the data folder current.
   void start_copying();
   // Does that at once.
@@ -73,11 +63,9 @@ class RecordCache {
   const std::function<void(const ShardRecord&)> on_read_;
   std::atomic<Instant> last_read_{};
   std::atomic<bool> answers_ = false;
-  RecordMonitor monitor_;
   std::atomic<std::uint64_t> copied_generation_ = 0;
 
-  mutable Mutex mutex_;  // Guards the next four.
-  Names unconfigured_hosts_;
+  mutable Mutex mutex_;  // Guards the next three.
   std::string shard_id_;
   std::optional<ShardRecord> known_;
   std::string error_;

@@ -6,7 +6,6 @@
 #include "node/common/time_limit.h"
 #include "repo/archive/claim.h"
 #include "repo/restore/end_witnesses.h"
-#include "repo/store/notices.h"
 
 namespace tideline {
 namespace {
@@ -41,9 +40,8 @@ Result<Glance> read(repo::Repository& repository, const ShardRecord& record, con
   const Lsn end = TRY(index.end());
   const Result<> whole = witnesses.confirm_newest(index, end);
   if (wanted == Witnesses::kAll) TRY(whole);
-  const std::uint64_t notice = wanted == Witnesses::kPulses ? TRY(repo::newest_notice(repository, stop)) : 0;
   const Result<> intact = whole ? witnesses.confirm_intact(index, end, true) : whole;
-  return Glance{{index.history(), end, notice},
+  return Glance{{index.history(), end},
                 intact ? std::nullopt : std::optional(intact.error()),
                 vouched_for(witnesses, index, end)};
 }

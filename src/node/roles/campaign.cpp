@@ -5,10 +5,14 @@
 #include "base/logging.h"
 #include "base/memory.h"
 #include "node/roles/archived_log.h"
+#include "node/roles/notices.h"
 #include "node/roles/record_check.h"
+#include "node/roles/rival_check.h"
 #include "repair/executor.h"
 #include "repo/archive/archive_reader.h"
 #include "runtime/fault.h"
+#include "shard/notice.h"
+#include "shard/rivals.h"
 
 namespace tideline {
 namespace {
@@ -59,6 +63,7 @@ class Fetcher {
       if (!still_needed(claim, reports, lost).empty() && !(damaged && mandate == Mandate::kAcceptDataLoss)) {
         return fail(fetched.error().context("fetching the log of " + best.name));
       }
+      if (mandate != Mandate::kAcceptDataLoss) TRY(rule_out_rivals(links_, claim, reports, lost, stop));
       report_warning("election.fetch", "going on without the log of {}: {}", best.name,
                      fetched.error().message);
     }
@@ -145,12 +150,17 @@ class Fetcher {
 };
 
 Result<std::vector<NodeReport>> fence_members(Standing& standing, Links& links, const ShardRecord& record,
-                                              const Turn& turn, Mandate mandate, const Losses& losses,
-                                              bool abandons) {
+                                              Reports probed, const Turn& turn, Mandate mandate,
+                                              const Losses& losses, bool abandons) {
   const NodeReport own = standing.report();
   const auto enough = [&](const Canvass& answers) {
     const std::vector<NodeReport> reports = with(answers.reports, own);
+    const auto has_answered = [&](const NodeReport& node) {
+      return report_of(reports, node.name) != nullptr;
+    };
+    const bool needs_no_more = doubt_about(record, standing.self(), reports) == Doubt::kNone;
     return still_needed(record, reports).empty() &&
+           (needs_no_more || std::ranges::all_of(probed, has_answered)) &&
            (record.sync_set.empty() || !starts_alone(record, own.name, reports, Mandate::kNone));
   };
   const Question fence{.request = Request::kFence,
@@ -169,6 +179,17 @@ Result<std::vector<NodeReport>> fence_members(Standing& standing, Links& links, 
     return fail(ErrorCode::kUnavailable, "{} did not answer the fence", fmt::join(needed, " and "));
   TRY(account_for_members(unheard_members(record, reports), losses));
   return reports;
+}
+
+// A winner makes others cut their logs before it is recorded, so no rival may be able to come after it
+// either.
+Result<> check_fenced(Links& links, const ShardRecord& claim, Reports fenced, const Names& lost,
+                      const std::stop_token& stop) {
+  if (fenced.size() < 2 && !claim.sync_set.empty())
+    return fail(ErrorCode::kUnavailable, "no other node answered the fence");
+  TRY(reread_claim(links, claim.claimed, stop));
+  TRY(check_against_members(*links.records.known(), fenced));
+  return rule_out_rivals(links, claim, fenced, lost, stop);
 }
 
 Result<> check_could_take(const ArchivedLog& archive, const ShardRecord& record, Reports probed,
@@ -206,7 +227,7 @@ std::vector<NodeReport> probe_members(Standing& standing, Links& links, const Sh
   const NodeReport own = standing.report();
   const auto enough = [&](const Canvass& answers) {
     const std::vector<NodeReport> reports = with(answers.reports, own);
-    return still_needed(record, reports).empty() && !silence_matters(links, record, reports, own) &&
+    return still_needed(record, reports).empty() && doubt_about(record, {}, reports) == Doubt::kNone &&
            consider_claim(record, own.name, reports, mandate).verdict == Candidacy::Verdict::kClaim;
   };
   Canvass answers = links.peers->canvass(asked, {.patience = patience, .enough = enough}, stop);
@@ -228,7 +249,7 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
     known.push_back(archive.as_report());
     if (!losses.repository) TRY(check_keeps_rollback(record, probed, archive));
   } else {
-    TRY(check_record_is_current(standing, links, record, probed, standing.stopping(), losses.members));
+    TRY(check_record_is_current(standing, links, record, probed, called_off, losses.members));
   }
   ShardRecord claim = with_claim(record, links.config.name, known, random_id());
   // It is part of the claim, since followers cut their logs before the timeline is recorded.
@@ -238,18 +259,24 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
     claim.abandoning_timeline = claim.claimed.number;
     claim.loss_before_abandoning = record.last_loss();
   }
+  const bool gives_notice = election_needs_notice(claim, probed);
+  if (gives_notice) TRY(give_notice(links, record, losses.gone_for_good(), called_off));
   TRY(fault_point("election.before_claim"));
   claim = TRY(links.records.swap(claim, standing.stopping()));
-  Victory victory{.turn = TRY(standing.begin_own_turn(claim.claimed))};
+  Victory victory{.turn = TRY(standing.begin_own_turn(claim.claimed)), .claim = claim};
   const std::stop_token& stop = victory.turn.stop;
   report_info("election.claimed", "claimed timeline {}", claim.claimed.number);
   TRY(fault_point("election.claimed"));
 
   std::vector<NodeReport> reports =
-      TRY(fence_members(standing, links, claim, victory.turn, mandate, losses, abandons));
+      TRY(fence_members(standing, links, claim, probed, victory.turn, mandate, losses, abandons));
+  victory.accepts_loss = mandate == Mandate::kAcceptDataLoss;
+  if (!victory.accepts_loss) TRY(check_fenced(links, claim, reports, losses.members, stop));
+  if (!gives_notice && election_needs_notice(claim, reports))
+    TRY(give_notice(links, claim, losses.gone_for_good(), stop));
   TRY(fault_point("election.fenced"));
   victory.predecessor = record.primary;
-  if (!losses.may_return) victory.lost = losses.members;
+  victory.losses = losses;
   victory.predates_rollback = predates_rollback(record, standing.report());
   victory.alone = starts_alone(claim, links.config.name, reports, mandate);
   Fetcher fetcher(storage, standing, links, service);

@@ -18,15 +18,18 @@ namespace tideline {
 // A claim that this node won the right to lead: its log holds every saved byte.
 struct Victory {
   Turn turn;
+  ShardRecord claim;
   bool alone = false;  // See starts_alone().
   bool predates_rollback = false;
   std::string predecessor;
-  Names lost;  // As an operator declared.
+  Losses losses;  // As an operator declared.
+  bool accepts_loss = false;
 };
 
-// Steps 1 to 3, and fetching the best log. `probed` is what `record` was judged by.
+// Steps 1 to 3, and fetching the best log. `probed` is what `record` was judged by. `called_off` counts until
+// the claim.
 [[nodiscard]] Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Service& service,
                                        const ShardRecord& record, Reports probed, Mandate mandate,
-                                       const Losses& losses);
+                                       const Losses& losses, const std::stop_token& called_off);
 
 }  // namespace tideline

@@ -173,6 +173,7 @@ class Follower {
       return fail(ErrorCode::kConflict, "{} leads timeline {}, not {}", leader_.name, timeline.number,
                   turn_.timeline.number);
     }
+    TRY(require_known_history(receiver_->greeting().history));
     primary_ = primary_facts(config_, receiver_->greeting(), report);
     links_.address_confirmed = true;
     hear(report);
@@ -181,10 +182,24 @@ class Follower {
     return {};
   }
 
+  // This log may be all that is left to show that etcd has gone back in time.
+  Result<> require_known_history(const History& leaders) {
+    const NodeReport own = standing_.report();
+    if (repairs_.resync_wanted == ResyncCause::kAsked ||
+        !has_forgotten_timeline(own, leaders, *links_.records.known()) ||
+        !has_forgotten_timeline(own, leaders, TRY(links_.records.refresh(turn_.stop))))
+      return {};
+    return fail(ErrorCode::kConflict,
+                "{} has writes of timeline {}, which {} lacks, so etcd has gone back in time; run `tideline "
+                "recover-etcd`, or give them up with `tideline resync {}`",
+                config_.name, last_written(own).number, leader_.name, config_.name);
+  }
+
   void hear(const NodeReport& leader) {
     if (!leader.needs.empty()) storage_.set_needs(leader.needs);
     standing_.led_under(leader.record_generation);
-    primary_in_doubt_ = leader.monitor_broken;
+    primary_names_all_ = leader.gives_notice;
+    primary_was_cut_off_ = leader.was_cut_off;
     primary_has_origin_ = leader.has_origin;
   }
 
@@ -446,8 +461,6 @@ class Follower {
                          .on_progress =
                              [this](const PrimaryProgress& primary) {
                                standing_.hears_primary_until(primary.last_heard + config_.failover_timeout);
-                               if (!primary_in_doubt_)
-                                 links_.records.monitor().heard_partner(primary.last_heard);
                                heard_saved_ = primary.saved;
                                storage_.keep_for_shard(primary.retention_floor);
                                storage_.set_archived(primary.archived,
@@ -477,7 +490,7 @@ class Follower {
     sleep_for(kNoticeTime, stop);
     const Lsn least =
         std::max({primary.saved, receiver_->primary().saved, primary.history.entries().back().start + 1});
-    await_primary_beyond_doubt(stop);
+    await_being_named(stop);
     PositionTrail saved(kCurrentWithin);
     while (!stop.stop_requested() && !instance.failure()) {
       saved.note(now(), receiver_->primary().saved);
@@ -499,13 +512,18 @@ class Follower {
   }
 
   // An older disk takes this machine's member of etcd back too, which may then name a deposed primary. What
-  // that one has saved does not cover what this node showed before.
-  void await_primary_beyond_doubt(const std::stop_token& stop) {
-    if (!config_.etcd_peers.contains(config_.name) || links_.records.monitor().has_begun()) return;
-    while (primary_in_doubt_ && !stop.stop_requested() && !service_.instance()->failure()) {
-      standing_.set_reason(following() + ", which was cut off, and has yet to show that it still leads",
-                           false);
-      if (sleep_for(kDamageCheckGap, stop)) ask_leader(stop);
+  // that one has saved does not cover what this node showed before. But it names no new process.
+  void await_being_named(const std::stop_token& stop) {
+    if (!config_.etcd_peers.contains(config_.name)) return;
+    const auto may_serve = [this] {
+      return primary_names_all_ ? links_.records.known()->seat(config_.name) == standing_.self()
+                                : !primary_was_cut_off_;
+    };
+    for (Backoff pause(5ms, kDamageCheckGap); !may_serve() && !service_.instance()->failure();) {
+      standing_.set_reason(following() + ", which has yet to show that it still leads", false);
+      if (!sleep_for(pause.next(), stop)) return;
+      ask_leader(stop);
+      (void)links_.records.refresh(stop);
     }
   }
 
@@ -550,7 +568,8 @@ class Follower {
   std::atomic<bool> serving_ = false;
   Lsn heard_saved_;  // This and the next are for the receiver's threads, once those run.
   PositionTrail saved_trail_{kLongestUsualLag};
-  std::atomic<bool> primary_in_doubt_ = false;
+  bool primary_names_all_ = false;
+  bool primary_was_cut_off_ = false;
   bool cache_is_cold_ = service_.instance() == nullptr;  // A warm one is worth more than a copy saves.
   bool primary_is_damaged_ = false;  // It had no sound copy of a page that the last repair asked for.
   bool primary_has_origin_ = false;

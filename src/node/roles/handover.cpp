@@ -9,14 +9,12 @@
 #include "node/roles/record_check.h"
 #include "node/roles/saved_mark.h"
 #include "runtime/fault.h"
-#include "shard/whole_copies.h"
 
 namespace tideline {
 namespace {
 
 constexpr Duration kDrainTime = 500ms;  // For open transactions to finish, before they are rolled back.
 constexpr Duration kCatchUpTime = 10s;
-constexpr Duration kCountingTime = 5s;
 constexpr Duration kTakeOverTime = 30s;
 constexpr int kTimeoutsToClaim = 4;  // Clients are shut out meanwhile.
 constexpr Duration kLastArchiveTime = 3s;
@@ -229,42 +227,6 @@ Result<> force_failover(Standing& standing, Links& links, const std::optional<Lo
   }
   if (plan.may_lose) TRY(account_for_members(plan.unheard, *accepted));
   return take_over(standing, links, Mandate::kAcceptDataLoss, *accepted);
-}
-
-Result<> check_copies_without(Standing& standing, Links& links, const std::string& name) {
-  if (!links.joined)
-    return fail(ErrorCode::kUnavailable, "{} has not joined its shard yet", links.config.name);
-  const ShardRecord record = TRY(links.records.refresh(standing.stopping()));
-  // The record refuses the first two itself, and a new shard has nothing to lose.
-  if (record.member(name) == nullptr || name == record.primary || record.timeline == Timeline()) return {};
-  const NodeReport own = standing.report();
-  const auto judge = [&](Canvass answers) -> Result<> {
-    if (std::ranges::any_of(answers.reports, &NodeReport::leading) && !own.leading)
-      return fail(not_primary(links));
-    answers.reports.push_back(own);
-    return require_two_whole_copies(record, answers.reports, name);
-  };
-  const Question question{.patience = kCountingTime, .enough = [&](const Canvass& answers) {
-                            return own.leading && judge(answers).has_value();
-                          }};
-  return judge(links.peers->canvass(record.members, question, standing.stopping()));
-}
-
-Result<> check_before_removal(Standing& standing, Links& links, const std::string& name) {
-  if (!links.joined)
-    return fail(ErrorCode::kUnavailable, "{} has not joined its shard yet", links.config.name);
-  const std::stop_token stop = standing.stopping();
-  const ShardRecord record = TRY(links.records.refresh(stop));
-  const std::vector<NodeReport> reports =
-      probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop);
-  // The check below is for elections, which do not get that far while a log is missing.
-  if (const Names needed = still_needed(record, reports, {name}); !needed.empty()) {
-    return fail(ErrorCode::kUnavailable,
-                "without {0}, nothing shows that {1} holds no saved write. Start {0}, or if that is lost for "
-                "good, run `tideline failover --accept-data-loss`",
-                fmt::join(needed, " and "), name);
-  }
-  return check_record_is_current(standing, links, record, reports, stop, {name});
 }
 
 }  // namespace tideline

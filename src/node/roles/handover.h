@@ -27,12 +27,6 @@ void record_stop(Storage& storage, Standing& standing, Links& links, std::option
 [[nodiscard]] Result<> force_failover(Standing& standing, Links& links, const std::optional<Losses>& accepted,
                                       const Losses& lost);
 
-// On a standby. Removing the members that an election doubts must not be a way around that doubt.
-[[nodiscard]] Result<> check_before_removal(Standing& standing, Links& links, const std::string& name);
-
-// Before `name` is removed or barred. See shard/whole_copies.h.
-[[nodiscard]] Result<> check_copies_without(Standing& standing, Links& links, const std::string& name);
-
 // The error for an operation that needs the primary.
 [[nodiscard]] Error not_primary(const Links& links);
 

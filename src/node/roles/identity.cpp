@@ -31,10 +31,10 @@ Result<Incarnation> who_answers(Links& links, const std::string& name, const std
   const ShardRecord record = *links.records.known();
   const Member* member = record.member(name);
   if (member == nullptr) return fail(ErrorCode::kInvalid, "{} knows no member {}", links.config.name, name);
-  const auto answer =
-      links.peers->call(*member, Request::kProbe, {}, now() + links.config.failover_timeout / 2, stop);
+  const auto answer = links.peers->call_for_report(*member, Request::kProbe, {},
+                                                   now() + links.config.failover_timeout / 2, stop);
   if (!answer) return fail(ErrorCode::kNotFound, "{}", answer.error().message);
-  return TRY(decode_report(*answer)).incarnation;
+  return answer->incarnation;
 }
 
 Result<> admit_standby(Links& links, const PeerConnection& stream, const std::stop_token& stop) {

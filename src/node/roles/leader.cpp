@@ -11,6 +11,7 @@
 #include "node/roles/copies.h"
 #include "node/roles/identity.h"
 #include "node/roles/notices.h"
+#include "node/roles/rival_check.h"
 #include "node/roles/write_stop.h"
 #include "repair/damaged_pages.h"
 #include "repo/archive/archive_reader.h"
@@ -80,20 +81,20 @@ Result<> Leader::run(const std::string& why, Order* order) {
       return repo::read_archive(repository, history, stop);
     };
   }
-  links_.records.monitor().streams_begin(elected_at_);
   sender_ = LogSender::start(*links_.peer_server, log, std::move(options));
   close_sender_.emplace(turn_.stop, [this] { sender_->close(); });
   standing_.set_activity(Standing::Activity::kLeading);
 
-  const Seats sync_set = TRY(record_timeline(started));
+  const ShardRecord recorded = TRY(record_timeline(started));
+  TRY(check_unrivalled());
   standing_.became_primary();
   storage_.enter_timeline();
   storage_.heard_saved({});  // It has that log by now, or the loss was accepted.
   inherited_needs_ = inherit_needs();
   repairs_.resync_wanted = ResyncCause::kNone;
   TRY(fault_point("promotion.recorded"));
-  sync_keeper_ = std::make_unique<SyncKeeper>(storage_, standing_, links_, *sender_, turn_.timeline, sync_set,
-                                              standbys_changed_);
+  sync_keeper_ =
+      std::make_unique<SyncKeeper>(storage_, standing_, links_, *sender_, recorded, standbys_changed_);
   if (links_.repo.repository()) {
     const bool is_new = links_.repo.tally_keeper().began_without_archive() && !storage_.knows_of_archive();
     using enum repo::Archiver::IfAbsent;
@@ -148,7 +149,14 @@ Result<> Leader::run(const std::string& why, Order* order) {
   return outcome;
 }
 
-Result<Seats> Leader::record_timeline(Lsn started) {
+Result<> Leader::check_unrivalled() {
+  if (victory_.accepts_loss) return {};
+  const Result<> outcome =
+      look_for_rivals(standing_, links_, victory_.claim, victory_.losses.members, turn_.stop);
+  return turn_.stop.stop_requested() ? fail(deposed()) : outcome;
+}
+
+Result<ShardRecord> Leader::record_timeline(Lsn started) {
   ShardRecord record = *links_.records.known();
   for (Backoff pause(10ms, 500ms); record.timeline != turn_.timeline;) {
     ShardRecord next = record;
@@ -157,8 +165,8 @@ Result<Seats> Leader::record_timeline(Lsn started) {
     note_closed(next, storage_.log().history());
     // Its free pages are not the blank ones of the restore, so all others must copy its own.
     if (victory_.predates_rollback) next.restored_timeline = turn_.timeline.number;
-    if (const Result<> given =
-            give_notice(links_, record, next, turn_.stop, [this] { return victory_.lost; });
+    TRY(check_unrivalled());
+    if (const Result<> given = give_notice(links_, record, next, turn_.stop, victory_.losses.gone_for_good());
         !given) {
       standing_.set_reason(given.error().message);
       if (!sleep_for(kNoticeRetryGap, turn_.stop)) return fail(deposed());
@@ -167,8 +175,8 @@ Result<Seats> Leader::record_timeline(Lsn started) {
     }
     TRY(fault_point("promotion.before_record"));
     // Nothing is saved yet, so it does not matter which of several tries takes effect.
-    const auto stored = links_.records.swap(next, turn_.stop);
-    if (stored) return stored->sync_seats();
+    auto stored = links_.records.swap(next, turn_.stop);
+    if (stored) return stored;
     if (auto read = links_.records.refresh(turn_.stop); read && read->revision != record.revision) {
       record = *std::move(read);
       continue;
@@ -177,7 +185,7 @@ Result<Seats> Leader::record_timeline(Lsn started) {
     TRY(give_way_if_stranded(true));
     if (!sleep_for(pause.next(), turn_.stop)) return fail(deposed());
   }
-  return record.sync_seats();
+  return record;
 }
 
 Result<Seats> Leader::first_sync_set(const ShardRecord& record, Lsn started) {

@@ -59,7 +59,8 @@ class Leader {
   [[nodiscard]] SettingsKeeper::Lead* settings() const { return settings_.get(); }
 
  private:
-  [[nodiscard]] Result<Seats> record_timeline(Lsn started);
+  [[nodiscard]] Result<> check_unrivalled();
+  [[nodiscard]] Result<ShardRecord> record_timeline(Lsn started);
   [[nodiscard]] Result<Seats> first_sync_set(const ShardRecord& record, Lsn started);
   [[nodiscard]] bool partner_prepares(const ShardRecord& record);
   // Fails, and ends the turn, once this node has needed etcd in vain for a while, and another could lead.
@@ -113,7 +114,6 @@ class Leader {
   };
   std::map<std::string, MemberNeed> member_needs_;
   LogNeeds inherited_needs_;
-  const Instant elected_at_ = now();
   StandbyHolds holds_of_standbys_;
   PausedMending mending_{links_};
 };

@@ -5,16 +5,16 @@
 
 namespace tideline {
 
-// Those that an operator has declared lost by now. They are excused as witnesses.
-using LostMembers = std::function<Names()>;
+// Gives one of `record`, which etcd has just given. Those that an operator has declared `lost` are excused as
+// witnesses. One that fails is not taken back, since that could close a rival's.
+[[nodiscard]] Result<> give_notice(Links& links, const ShardRecord& record, const Names& lost,
+                                   const std::stop_token& stop);
 
-// Before `next` replaces `record`, which etcd has just given. After a failure, read the record again.
-[[nodiscard]] Result<> give_notice(
-    Links& links, const ShardRecord& record, const ShardRecord& next, const std::stop_token& stop,
-    const LostMembers& lost = [] { return Names(); });
+// The same, if it is needed before `next` replaces `record`.
+[[nodiscard]] Result<> give_notice(Links& links, const ShardRecord& record, const ShardRecord& next,
+                                   const std::stop_token& stop, const Names& lost = {});
 
 // Has this node store a notice, and those of `others` that answer within `patience`.
-void spread_notice(Links& links, const std::vector<Member>& others, std::uint64_t generation,
-                   Duration patience);
+void spread_notice(Links& links, const std::vector<Member>& others, std::uint64_t notice, Duration patience);
 
 }  // namespace tideline

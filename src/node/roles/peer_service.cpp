@@ -46,6 +46,7 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
                      const Message& message, const std::stop_token& stop) {
   switch (static_cast<Request>(message.type)) {
     case Request::kProbe:
+      if (!message.payload.empty()) standing.led_under(Decoder(message.payload).get<std::uint64_t>());
       return encode(standing.report());
     case Request::kFence: {
       const Fence fence = TRY(decode_fence(message.payload));

@@ -6,49 +6,22 @@
 #include "node/config/settings.h"
 #include "node/roles/archived_log.h"
 #include "node/roles/campaign.h"
+#include "node/roles/rival_check.h"
 #include "node/roles/saved_mark.h"
-#include "shard/notice.h"
+#include "shard/rivals.h"
 
 namespace tideline {
 namespace {
 
 constexpr Duration kWaitForSoleWitness = 15s;
 
-// etcd is asked only if the answer can matter, so an ordinary failover takes no longer.
-Names hosts_of_etcd(Links& links, const ShardRecord& record, Reports probed, const std::stop_token& stop) {
-  Names hosts = etcd_hosts(links.config);
-  Names with_unknown = hosts;
-  with_unknown.emplace_back();
-  if (doubt_about(record, probed, with_unknown) == doubt_about(record, probed, hosts)) return hosts;
-  return links.records.ask_for_etcd_hosts(stop) ? links.records.etcd_hosts() : with_unknown;
-}
-
-Doubt doubt_here(Links& links, const ShardRecord& record, Reports probed, const std::stop_token& stop) {
-  const Names hosts = hosts_of_etcd(links, record, probed, stop);
-  const Doubt doubt = doubt_about(record, probed, hosts);
-  if (is_dispelled(doubt, std::ranges::any_of(probed, &NodeReport::monitors_record), false)) return doubt;
-  return std::max(doubt_about(record, probed, hosts, links.records.etcd_ran_on(stop)), Doubt::kSlight);
-}
-
-Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt,
-                         const std::optional<Glance>& seen) {
-  if (doubt > Doubt::kSlight && seen && is_open(seen->archive.notice, record)) doubt = Doubt::kUntilHeard;
-  if (is_dispelled(doubt, std::ranges::any_of(probed, &NodeReport::monitors_record), seen && !seen->unsure))
-    return {};
-  const Names unheard = unheard_members(record, probed);
-  return fail(ErrorCode::kUnavailable,
-              "waiting for {}{}, since nothing else shows that etcd has not gone back in time; {}",
-              fmt::join(unheard, " and "),
-              doubt == Doubt::kUnlessWitnessed && !seen ? ", or for the repository" : "",
-              way_past_doubt(unheard));
-}
-
 // Nothing tells an older copy of a single node's disk from the newest, but the archive.
 Result<> require_archive(Links& links, const ShardRecord& record, const NodeReport& own,
                          const std::optional<Glance>& seen, const std::stop_token& stop) {
+  const auto reread = [&] { return reread_claim(links, record.claimed, stop); };
   const bool stop_is_witnessed =
       record.stopped_at && (!links.config.etcd_peers.contains(own.name) ||
-                            links.records.etcd_ran_on(stop).members.contains(own.name));
+                            links.records.continuity().ran_on(reread, stop).members.contains(own.name));
   if (!links.repo.repository() || !own.knows_archive || stop_is_witnessed) return {};
   if (seen && seen->unsure) {
     return fail(ErrorCode::kUnavailable,
@@ -102,24 +75,9 @@ bool was_given_up(const ArchivedLog& archive, const ShardRecord& record) {
 
 }  // namespace
 
-bool silence_matters(const Links& links, const ShardRecord& record, Reports probed, const NodeReport& own) {
-  const Doubt doubt = doubt_about(record, probed, links.records.etcd_hosts());
-  return !is_dispelled(doubt, own.monitors_record, false);
-}
-
-Result<> check_against_members(const ShardRecord& record, Reports probed) {
-  const auto later =
-      std::ranges::find_if(probed, [&](const NodeReport& each) { return outdates(each, record); });
-  if (later == probed.end()) return {};
-  return fail(ErrorCode::kConflict,
-              "{} has seen a newer shard record than etcd gave; if that lasts, run `tideline recover-etcd`",
-              later->name);
-}
-
 Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record, Reports probed,
                                  const std::stop_token& stop, const Names& lost) {
   TRY(check_against_members(record, probed));
-  const bool needs_witness = lost.size() != 1 || lost != unheard_members(record, probed);
   if (!still_needed(record, probed, lost).empty()) return {};  // The record claims nothing of these logs.
   // `recover-etcd` has heard everyone, and an operator has given up the rest.
   if (record.lossy_timeline > record.timeline.number && unheard_members(record, probed).empty()) return {};
@@ -128,21 +86,17 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
   ArchivedLog archive = links.unexplained;
   lock.unlock();
   if (!archive.is_ahead_of(record, probed)) {
-    const Doubt doubt = doubt_here(links, record, probed, stop);
-    if (doubt == Doubt::kNone && lost.empty()) return {};
-    if (needs_witness) TRY(require_no_stray_copy(links, record));
-    const bool sole_witness =
-        record.members.size() == 1 ||
-        (doubt == Doubt::kUnlessWitnessed && std::ranges::none_of(probed, &NodeReport::monitors_record));
-    const Duration patience =
-        links.config.failover_timeout + (sole_witness ? kWaitForSoleWitness : Duration());
+    // It may be an older copy of itself.
+    const bool is_single = record.members.size() == 1 && record.timeline != Timeline();
+    if (!is_single && lost.empty() && doubt_about(record, standing.self(), probed) == Doubt::kNone) return {};
+    if (is_single) TRY(require_no_stray_copy(links, record));
+    const Duration patience = links.config.failover_timeout + (is_single ? kWaitForSoleWitness : Duration());
     const Glances glances = glance_at_archives(links, record, standing.report().history, patience, stop);
     const std::optional<Glance>& seen = glances.first;
     const auto witness = [&](Reports reports) {
-      if (!needs_witness) return Result<>();
-      if (record.members.size() == 1 && (!seen || seen->unsure))
+      if (is_single && (!seen || seen->unsure))
         return require_archive(links, record, reports.front(), seen, stop);
-      return require_witness(record, reports, doubt, seen);
+      return rule_out_rivals(links, record, reports, lost, stop);
     };
     archive = glances.proven;
     if (!archive.is_ahead_of(record, probed) || was_given_up(archive, record)) return witness(probed);

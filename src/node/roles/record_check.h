@@ -7,17 +7,10 @@
 
 namespace tideline {
 
-// Fails if a member has seen a later record.
-[[nodiscard]] Result<> check_against_members(const ShardRecord& record, Reports probed);
-
-// Also fails if the archive shows saved writes that no member in `probed` has, or if a Doubt remains.
-// If the only unheard member's disk is declared `lost`, no other can be an older one, and none is needed.
+// Before an election. Fails unless rivals are ruled out, and if the archive shows saved writes that no member
+// in `probed` has. An operator has declared the disks of `lost` lost.
 [[nodiscard]] Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record,
                                                Reports probed, const std::stop_token& stop,
                                                const Names& lost = {});
-
-// Whether the members that have not answered yet must be waited for, lest they pass for absent.
-[[nodiscard]] bool silence_matters(const Links& links, const ShardRecord& record, Reports probed,
-                                   const NodeReport& own);
 
 }  // namespace tideline

@@ -106,6 +106,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   record.primary = best.name;
   record.sync_set.clear();
   record.growing = false;
+  record.departed = 0;
   record.incarnations.clear();
   record.closed_at.reset();
   record.stopped_at.reset();

@@ -215,7 +215,7 @@ class Preparation {
         return fail(ErrorCode::kConflict, "{} took writes again", record.primary);
       const ShardRecord next =
           TRY(with_rollback(record, config_.name, timeline, request_.lost, all_archived));
-      TRY(give_notice(links_, record, next, stop, [this] { return request_.lost; }));
+      TRY(give_notice(links_, record, next, stop, request_.lost));
       if (stop.stop_requested()) return fail(ErrorCode::kStopped, "it was interrupted");
       const Result<ShardRecord> swapped = links_.records.swap(next, stop);
       if (swapped) return fault_point("rollback.after_record");

@@ -4,9 +4,7 @@
 
 #include "base/logging.h"
 #include "node/peers/standbys.h"
-#include "node/roles/campaign.h"
 #include "node/roles/notices.h"
-#include "node/roles/record_check.h"
 #include "runtime/backoff.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
@@ -27,16 +25,17 @@ bool is_absent(const Seat& seat) { return seat.incarnation == kAbsent; }
 }  // namespace
 
 SyncKeeper::SyncKeeper(Storage& storage, Standing& standing, Links& links, LogSender& sender,
-                       Timeline timeline, const Seats& recorded, Doorbell& bell)
+                       const ShardRecord& recorded, Doorbell& bell)
     : config_(links.config),
       storage_(storage),
       standing_(standing),
       links_(links),
       sender_(sender),
-      timeline_(timeline),
+      timeline_(recorded.timeline),
       bell_(bell),
-      set_(recorded),
-      recorded_(names_of(recorded)) {
+      record_keeper_(standing, links, recorded),
+      set_(recorded.sync_seats()),
+      recorded_(recorded.sync_set) {
   count();
   thread_ = start_task("sync-keeper", [this](const std::stop_token& stop) { run(stop); });
 }
@@ -53,8 +52,10 @@ bool SyncKeeper::step(const std::stop_token& stop) {
   const ShardRecord known = *links_.records.known();
   sender_.rule_out(ineligible_streams(known, config_.name));
   const Seats wish = choose(known);
-  if (set_.steady() && ((wish == set_.recorded() && known.sync_seats() == wish) || now() < next_try_))
+  if (set_.steady() && ((wish == set_.recorded() && known.sync_seats() == wish) || now() < next_try_)) {
+    record_keeper_.confirm(stop);
     return false;
+  }
 
   // Reading first means that nobody stops being counted while etcd is known to be down.
   const auto read = links_.records.refresh(stop);
@@ -67,14 +68,10 @@ bool SyncKeeper::step(const std::stop_token& stop) {
   // Outside a swap, the seats differ only if an older program rewrote the record without incarnations.
   if (set_.in_doubt() ? record.revision != swapped_revision_ || !swap_may_land_
                       : record.sync_seats() != set_.recorded()) {
-    settle(record.sync_seats());
-    return true;
+    return settle(record, stop);
   }
 
-  const Seats wanted = choose(record);
-  // Also for a change that has begun, since a gap may have come after that.
-  const bool held = !set_.in_doubt() && wanted != set_.recorded() && !may_change(record, stop);
-  set_.aim_for(held ? set_.recorded() : wanted);
+  set_.aim_for(choose(record));
   count();
   if (set_.steady()) return false;
   if (!set_.in_doubt() && !std::ranges::all_of(set_.wanted(), is_absent) &&
@@ -83,21 +80,6 @@ bool SyncKeeper::step(const std::stop_token& stop) {
     return false;
   }
   return swap(std::move(record), stop);
-}
-
-// Cut off for a while, this node may have been deposed in a record that etcd has since forgotten.
-bool SyncKeeper::may_change(const ShardRecord& record, const std::stop_token& stop) {
-  if (links_.records.monitor().unbroken(now())) return true;
-  if (!starved_) return false;  // Soon a fresh answer mends the watch, or it starves.
-  std::vector<NodeReport> reports =
-      probe_members(standing_, links_, record, Mandate::kTakeOver, config_.failover_timeout, stop);
-  for (NodeReport& report : reports) {
-    // Having followed this node shows nothing.
-    if (report.name != config_.name) report.trusted = report.monitors_record = false;
-  }
-  const Result<> current = check_record_is_current(standing_, links_, record, reports, stop, leaving());
-  if (!current) hold_off(current.error());
-  return current.has_value();
 }
 
 void SyncKeeper::hold_off(const Error& why) {
@@ -113,11 +95,14 @@ bool SyncKeeper::swap(ShardRecord record, const std::stop_token& stop) {
   if (!record_leadership(record, timeline_, standing_.self(), set_.wanted())) return false;
   // Only a removal empties the set. In one swap, so that no failure leaves it saving alone beside a member.
   if (set_.wanted().empty() && !record.remove_member(before.sync_set.front())) return false;
-  if (const Result<> given = set_.in_doubt() ? Result<>() : give_notice(links_, before, record, stop);
-      !given) {
+  const auto prepare = [&]() -> Result<> {
+    TRY(record_keeper_.check(leaving(), stop));
+    return give_notice(links_, before, record, stop);
+  };
+  if (const Result<> prepared = set_.in_doubt() ? Result<>() : prepare(); !prepared) {
     set_.aim_for(set_.recorded());
     count();
-    hold_off(given.error());
+    hold_off(prepared.error());
     return false;
   }
   set_.begin_swap();
@@ -131,8 +116,7 @@ bool SyncKeeper::swap(ShardRecord record, const std::stop_token& stop) {
     return true;
   }
   if (!swapped || !fault_point("sync_set.after_swap")) return false;
-  settle(swapped->sync_seats());
-  return true;
+  return settle(*swapped, stop);
 }
 
 Seats SyncKeeper::choose(const ShardRecord& record) {
@@ -141,25 +125,19 @@ Seats SyncKeeper::choose(const ShardRecord& record) {
   const Lsn timeline_start = storage_.log().history().entries().back().start;
   std::vector<StandbyFitness> standbys;
   bool starved = !recorded.empty();
-  Instant heard_at = recorded.empty() ? now() : Instant();
   bool any_leaver_present = false;
   for (const StandbyProgress& standby : standbys_of(record, sender_)) {
     // With an empty set no commit waits, and this node's pages may be the only ones yet.
     if (!recorded.empty() || !rebuilding(standby))
       standbys.push_back({standby.name, fitness_of(standby, timeline_start), standby.incarnation});
     const bool counted = std::ranges::count(recorded, Seat{standby.name, standby.incarnation}) > 0;
-    if (counted && standby.present) {
-      starved = false;
-      heard_at = std::max(heard_at, standby.last_heard);
-    }
+    if (counted && standby.present) starved = false;
     if (contains(leaving, standby.name) && standby.present) any_leaver_present = true;
   }
   if (starved_.exchange(starved) != starved) {
     const std::scoped_lock lock(mutex_);
     doubt_.clear();
   }
-  // Not now(): one answer that has waited in a buffer keeps a standby present for half a timeout.
-  if (!starved) links_.records.monitor().heard_partner(heard_at);
 
   ShardRecord remaining = record;
   std::erase_if(remaining.members, [&](const Member& member) { return contains(leaving, member.name); });
@@ -202,8 +180,14 @@ void SyncKeeper::save_alone() {
   sender_.count_only_self(std::bind_front(&SavedMark::raise, *mark_));
 }
 
-void SyncKeeper::settle(const Seats& recorded) {
+bool SyncKeeper::settle(const ShardRecord& record, const std::stop_token& stop) {
+  const Seats recorded = record.sync_seats();
   if (recorded != set_.recorded()) {
+    if (const Result<> checked = record_keeper_.check(leaving(), stop); !checked) {
+      hold_off(checked.error());
+      return false;
+    }
+    record_keeper_.set_proven(record);
     report_info("sync_set.changed", "[{}] -> [{}]", fmt::join(names_of(set_.recorded()), " "),
                 fmt::join(names_of(recorded), " "));
   }
@@ -213,6 +197,7 @@ void SyncKeeper::settle(const Seats& recorded) {
   const std::scoped_lock lock(mutex_);
   recorded_ = names_of(recorded);
   changed_.notify_all();
+  return true;
 }
 
 bool SyncKeeper::filled() {

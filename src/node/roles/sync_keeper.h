@@ -6,6 +6,7 @@
 #include "node/parts/links.h"
 #include "node/parts/standing.h"
 #include "node/parts/storage.h"
+#include "node/roles/record_keeper.h"
 #include "node/roles/saved_mark.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
@@ -17,9 +18,9 @@ namespace tideline {
 // alone tells the sender whom to count. Thread-safe.
 class SyncKeeper {
  public:
-  // `recorded` is in etcd for this timeline. `bell` rings when a standby comes or goes.
-  SyncKeeper(Storage& storage, Standing& standing, Links& links, LogSender& sender, Timeline timeline,
-             const Seats& recorded, Doorbell& bell);
+  // `recorded` has this timeline, and no rival. `bell` rings when a standby comes or goes.
+  SyncKeeper(Storage& storage, Standing& standing, Links& links, LogSender& sender,
+             const ShardRecord& recorded, Doorbell& bell);
 
   // Whether the set has a member, or the shard has had none since it was one node.
   [[nodiscard]] bool filled();
@@ -29,6 +30,7 @@ class SyncKeeper {
   [[nodiscard]] std::string doubt();
   // Whether it is in the set. While that is empty, every standby is.
   [[nodiscard]] bool could_save(const StandbyProgress& standby);
+  [[nodiscard]] RecordKeeper& record_keeper() { return record_keeper_; }
   // Takes `name` out of the set, and keeps it out while `then` runs.
   [[nodiscard]] Result<> without(const std::string& name, const std::function<Result<>()>& then,
                                  const std::stop_token& stop);
@@ -37,14 +39,13 @@ class SyncKeeper {
   void run(const std::stop_token& stop);
   // False when there is nothing to do until something changes.
   bool step(const std::stop_token& stop);
-  [[nodiscard]] bool may_change(const ShardRecord& record, const std::stop_token& stop);
   void hold_off(const Error& why);
   bool swap(ShardRecord record, const std::stop_token& stop);
   [[nodiscard]] Seats choose(const ShardRecord& record);
   [[nodiscard]] Names leaving();
   void count();
   void save_alone();
-  void settle(const Seats& recorded);
+  bool settle(const ShardRecord& record, const std::stop_token& stop);
 
   const Config& config_;
   Storage& storage_;
@@ -53,6 +54,7 @@ class SyncKeeper {
   LogSender& sender_;
   const Timeline timeline_;
   Doorbell& bell_;
+  RecordKeeper record_keeper_;
 
   SyncSet set_;  // These are the thread's.
   std::int64_t swapped_revision_ = 0;

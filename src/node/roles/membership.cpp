@@ -1,0 +1,103 @@
+#include "node/roles/membership.h"
+
+#include <fmt/format.h>
+
+#include "node/roles/handover.h"
+#include "node/roles/leader.h"
+#include "node/roles/notices.h"
+#include "node/roles/record_check.h"
+#include "shard/notice.h"
+#include "shard/whole_copies.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kCountingTime = 5s;
+constexpr Duration kTellingTime = 2s;
+
+// Removing the members that an election doubts must not be a way around that doubt.
+Result<> check_before_removal(Standing& standing, Links& links, const std::string& name) {
+  if (!links.joined)
+    return fail(ErrorCode::kUnavailable, "{} has not joined its shard yet", links.config.name);
+  const std::stop_token stop = standing.stopping();
+  const ShardRecord record = TRY(links.records.refresh(stop));
+  const std::vector<NodeReport> reports =
+      probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop);
+  // The check below is for elections, which do not get that far while a log is missing.
+  if (const Names needed = still_needed(record, reports, {name}); !needed.empty()) {
+    return fail(ErrorCode::kUnavailable,
+                "without {0}, nothing shows that {1} holds no saved write. Start {0}, or if that is lost for "
+                "good, run `tideline failover --accept-data-loss`",
+                fmt::join(needed, " and "), name);
+  }
+  return check_record_is_current(standing, links, record, reports, stop, {name});
+}
+
+}  // namespace
+
+Result<> check_copies_without(Standing& standing, Links& links, const std::string& name,
+                              const std::stop_token& stop) {
+  if (!links.joined)
+    return fail(ErrorCode::kUnavailable, "{} has not joined its shard yet", links.config.name);
+  const ShardRecord record = TRY(links.records.refresh(stop));
+  // The record refuses the first two itself, and a new shard has nothing to lose.
+  if (record.member(name) == nullptr || name == record.primary || record.timeline == Timeline()) return {};
+  const NodeReport own = standing.report();
+  const auto judge = [&](Canvass answers) -> Result<> {
+    if (std::ranges::any_of(answers.reports, &NodeReport::leading) && !own.leading)
+      return fail(not_primary(links));
+    answers.reports.push_back(own);
+    return require_two_whole_copies(record, answers.reports, name);
+  };
+  const Question question{.patience = kCountingTime, .enough = [&](const Canvass& answers) {
+                            return own.leading && judge(answers).has_value();
+                          }};
+  return judge(links.peers->canvass(record.members, question, stop));
+}
+
+Result<> add_to_shard(Standing& standing, Links& links, Service& service, const Member& member, bool barred) {
+  const auto leader = service.leader.borrow();
+  if (!leader) return fail(not_primary(links));
+  const std::stop_token stop = leader.recalled();
+  const auto add = [&](ShardRecord& record) -> Result<> {
+    const ShardRecord before = record;
+    TRY(record.add_member(member));
+    if (barred) (void)record.set_barred(member.name, true);  // Unless it is needed to save writes.
+    if (record.claimed != leader->timeline()) return fail(not_primary(links));
+    TRY(leader->sync_keeper().record_keeper().check({}, stop));
+    record.begin_epoch();
+    return give_notice(links, before, record, stop);
+  };
+  const ShardRecord added = TRY(links.records.update(add, stop));
+  // No reader of an older record would ask the new member. This shows those that it does ask that there is a
+  // newer.
+  std::vector<Member> others = added.members;
+  std::erase(others, member);
+  spread_notice(links, others, notice_by(standing.self().incarnation, added), kTellingTime);
+  return {};
+}
+
+Result<> remove_from_shard(Standing& standing, Links& links, Service& service, const std::string& name,
+                           bool accept_one_copy) {
+  const auto leader = service.leader.borrow();
+  const std::stop_token stop = leader ? leader.recalled() : standing.stopping();
+  ShardRecord known = TRY(links.records.refresh(stop));
+  if (known.member(name) == nullptr || name == known.primary)
+    return known.remove_member(name);  // It refuses.
+  if (!leader) TRY(check_before_removal(standing, links, name));
+  if (!accept_one_copy) TRY(check_copies_without(standing, links, name, stop));
+  if (leader) TRY(leader->sync_keeper().record_keeper().check({name}, stop));
+  const auto remove_from = [&](ShardRecord& record) -> Result<> {
+    if (record.member(name) == nullptr) return {};  // The last standby leaves together with its seat.
+    const ShardRecord before = record;
+    TRY(record.remove_member(name));
+    return give_notice(links, before, record, stop);
+  };
+  const auto remove = [&]() -> Result<> {
+    TRY(links.records.update(remove_from, stop));
+    return {};
+  };
+  return leader ? leader->sync_keeper().without(name, remove, stop) : remove();
+}
+
+}  // namespace tideline

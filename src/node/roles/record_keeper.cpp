@@ -1,0 +1,83 @@
+#include "node/roles/record_keeper.h"
+
+#include "node/roles/rival_check.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kRetryGap = 500ms;
+constexpr Duration kNoteGap = 10s;
+
+}  // namespace
+
+RecordKeeper::RecordKeeper(Standing& standing, Links& links, const ShardRecord& proven)
+    : standing_(standing), links_(links) {
+  set_proven(proven);
+  thread_ = start_task("etcd-note", [this](const std::stop_token& stop) { note_etcds_processes(stop); });
+}
+
+Result<> RecordKeeper::check(const Names& lost, const std::stop_token& stop) {
+  return look_for_rivals(standing_, links_, proven(), lost, stop);
+}
+
+ShardRecord RecordKeeper::proven() {
+  const MutexLock lock(mutex_);
+  return proven_;
+}
+
+void RecordKeeper::set_proven(const ShardRecord& record) {
+  const MutexLock lock(mutex_);
+  proven_ = record;
+  proven_.confirmed = true;
+  proven_.departed = 0;
+}
+
+ShardRecord RecordKeeper::as_confirmed(ShardRecord record) const {
+  record.confirmed = true;
+  record.departed = 0;
+  bool all_give_notice = true;
+  for (const Member& member : record.members) {
+    if (member.name == record.primary) continue;
+    const std::optional<Incarnation> process = links_.peers->last_seen(member);
+    if (process && !record.is_sync(member.name)) record.incarnations[member.name] = *process;
+    all_give_notice &= links_.peers->gives_notice(member).value_or(record.all_give_notice);
+  }
+  record.all_give_notice = all_give_notice;
+  return record;
+}
+
+void RecordKeeper::confirm(const std::stop_token& stop) {
+  const ShardRecord known = *links_.records.known();
+  if (now() < next_confirmation_ || !links_.records.answers() || as_confirmed(known) == known) return;
+  if (!store_confirmation(stop)) next_confirmation_ = now() + kRetryGap;
+}
+
+Result<> RecordKeeper::store_confirmation(const std::stop_token& stop) {
+  // A process that began after the check might have forgotten what a rival did meanwhile.
+  const ShardRecord next = as_confirmed(TRY(links_.records.refresh(stop)));
+  if (const ShardRecord before = proven();
+      next.claimed != before.claimed || next.sync_seats() != before.sync_seats())
+    return fail(ErrorCode::kConflict, "the roles have changed");
+  TRY(check({}, stop));
+  set_proven(next);
+  TRY(links_.records.swap(next, stop));
+  return {};
+}
+
+void RecordKeeper::note_etcds_processes(const std::stop_token& stop) {
+  const auto prove = [&]() -> Result<> {
+    TRY(reread_claim(links_, proven().claimed, stop));
+    return check({}, stop);
+  };
+  Instant due;
+  do {
+    if (!links_.records.answers()) {
+      due = {};  // It may be restarting.
+    } else if (now() >= due) {
+      (void)links_.records.continuity().note(prove, stop);
+      due = now() + kNoteGap;
+    }
+  } while (sleep_for(kRetryGap, stop));
+}
+
+}  // namespace tideline

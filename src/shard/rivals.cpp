@@ -1,0 +1,83 @@
+#include "shard/rivals.h"
+
+#include "shard/losses.h"
+#include "shard/notice.h"
+#include "shard/sync_set.h"
+
+namespace tideline {
+namespace {
+
+// Every election fences one of each recorded pair, and the primary itself if a seat has no process.
+bool still_leads(const ShardRecord& record, const Seat& asker, Reports reports) {
+  if (!record.confirmed || record.electing() || record.seat(record.primary) != asker) return false;
+  const auto is_loyal = [&](const Seat& seat) {
+    const NodeReport* node = report_of(reports, seat.name);
+    return seat.incarnation == kAbsent ||
+           (node != nullptr && node->incarnation == seat.incarnation && node->promised == record.timeline);
+  };
+  return is_loyal(asker) && (record.sync_set.empty() || std::ranges::any_of(record.sync_seats(), is_loyal));
+}
+
+bool can_rely_on_notices(const ShardRecord& record) {
+  return record.confirmed && record.all_give_notice && !record.sync_set.empty();
+}
+
+// The silent ones among `members`, and one more for all that may have an older disk, since only one has.
+std::uint64_t count_suspects(const ShardRecord& record, const Names& members, Reports reports,
+                             Restarts restarts) {
+  std::uint64_t silent = 0;
+  std::uint64_t lost_disks = record.departed;
+  for (const std::string& name : members) {
+    const NodeReport* node = report_of(reports, name);
+    if (node == nullptr) {
+      ++silent;
+    } else if (restarts == Restarts::kSuspect && !is_named(record, *node) && lost_disks == 0) {
+      lost_disks = 1;
+    }
+  }
+  return silent + lost_disks;
+}
+
+}  // namespace
+
+bool is_named(const ShardRecord& record, const NodeReport& report) {
+  const Incarnation named = record.seat(report.name).incarnation;
+  // 0.5.0 names no spare standby, and a failover must not wait for that.
+  return named == Incarnation::kNone ? !record.all_give_notice && report.trusted
+                                     : named == report.incarnation;
+}
+
+Doubt doubt_about(const ShardRecord& record, const Seat& asker, Reports reports, Restarts restarts) {
+  Names members;
+  for (const Member& member : record.members) members.push_back(member.name);
+  const std::uint64_t suspects = count_suspects(record, members, reports, restarts);
+  if (suspects <= 1 || members.size() == 1 || still_leads(record, asker, reports)) return Doubt::kNone;
+  if (suspects >= kNoticeWitnesses || !can_rely_on_notices(record)) return Doubt::kUntilHeard;
+
+  const bool savers_may_have_elected =
+      members.size() <= kNoticeWitnesses && count_suspects(record, savers_of(record), reports, restarts) > 1;
+  const bool has_rivals_notice = std::ranges::any_of(reports, [&](const NodeReport& node) {
+    return is_open(node.notice, record) && node.notice != notice_by(asker.incarnation, record);
+  });
+  // While all of these were off, `recover-etcd` may have let a silent member go on, with another repository.
+  const bool may_be_left_out =
+      restarts == Restarts::kSuspect &&
+      std::ranges::none_of(reports, [&](const NodeReport& node) { return is_named(record, node); });
+  return savers_may_have_elected || has_rivals_notice || may_be_left_out ? Doubt::kUntilHeard
+                                                                         : Doubt::kUnlessWitnessed;
+}
+
+Restarts restarts_beside(const Names& lost, Reports reports) {
+  const auto is_silent = [&](const std::string& name) { return report_of(reports, name) == nullptr; };
+  return std::ranges::any_of(lost, is_silent) ? Restarts::kExcused : Restarts::kSuspect;
+}
+
+Restarts restarts_beside(const RanOn& ran_on, bool own_etcd, const ShardRecord& record, Reports reports) {
+  const auto is_elsewhere = [&](const NodeReport& node) {
+    return !own_etcd || is_named(record, node) || ran_on.members.contains(node.name);
+  };
+  return !ran_on.members.empty() && std::ranges::all_of(reports, is_elsewhere) ? Restarts::kExcused
+                                                                               : Restarts::kSuspect;
+}
+
+}  // namespace tideline
