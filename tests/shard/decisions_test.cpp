@@ -79,7 +79,9 @@ TEST(Election, ALogOfAnUnclaimedTimelineShowsThatEtcdWentBack) {
   ShardRecord record = five_nodes();
   EXPECT_TRUE(outdates(ahead, record));
   record.claimed = kSecond;
-  EXPECT_FALSE(outdates(ahead, record));
+  EXPECT_TRUE(outdates(ahead, record));
+  const NodeReport only_started = restarted("n2", 116, ahead.history);
+  EXPECT_FALSE(outdates(only_started, record));
   EXPECT_FALSE(outdates(ahead, ShardRecord::fresh("restored", {{"n2"}})));
 }
 

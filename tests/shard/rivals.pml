@@ -19,6 +19,12 @@
 #ifndef SYNC
 #define SYNC 6 /* The first sync set. Node 0 is the primary. */
 #endif
+#ifndef SEATS
+#define SEATS 1 /* The most in a later one. */
+#endif
+#ifndef CANDIDATES
+#define CANDIDATES 31 /* The set of those that may claim. */
+#endif
 #ifndef CLAIMS
 #define CLAIMS 1
 #endif
@@ -32,7 +38,7 @@
 #define RETURNS 1
 #endif
 #ifndef CONFIRMATIONS
-#define CONFIRMATIONS 1
+#define CONFIRMATIONS 0
 #endif
 #ifndef REMOVALS
 #define REMOVALS 0
@@ -150,8 +156,10 @@ inline judge(r, latest) {
   skip
 }
 
-/* Clears `ok` unless three members or the repository have stored it. */
 inline give_notice(r) {
+#ifdef WATCH
+  witnesses = 0; /* A node that had kept watch did not heed them. */
+#endif
   for (n : 0 .. NODES) {
     if
     :: HAS(witnesses, n) && notice[n] < record[r].epoch -> notice[n] = record[r].epoch; giver[n] = SELF
@@ -159,7 +167,7 @@ inline give_notice(r) {
     :: else
     fi
   }
-  ok = COUNT(witnesses & record[r].members) >= 3 || HAS(witnesses, REPOSITORY)
+  skip
 }
 
 inline require_pairs(r) {
@@ -183,16 +191,10 @@ inline follow(who) {
   WHEN(ok, assert(ME.holds || !node[who].holds); node[who].log = ME.log; node[who].holds = ME.holds)
 }
 
+/* A real candidate first rehearses the fence, which only makes it claim less often. */
 inline stand() {
-  answers = heard & record[etcd].members; judge(etcd, etcd); require_pairs(etcd);
-#ifndef OMIT_NOTICE_OF_ELECTIONS
-  WHEN(ok && SIZE(etcd) > 3, give_notice(etcd));
-#endif
-  if
-  :: ok -> timelines++; number[timelines] = number[record[etcd].claimed] + 1;
-           derive(etcd); NEW.claimed = timelines; ME.phase = noticed; ME.next = records
-  :: else
-  fi
+  timelines++; number[timelines] = number[record[etcd].claimed] + 1;
+  derive(etcd); NEW.claimed = timelines; ME.phase = noticed; ME.next = records
 }
 
 inline fence() {
@@ -219,23 +221,21 @@ inline fence() {
   WHEN(ok, assert(best_holds || !ME.holds); parent[ME.promised] = best; ME.log = ME.promised; ME.holds = best_holds; ME.phase = won)
 }
 
-inline seat() {
+inline check_seats() {
   ok = true;
   EACH(n) { WHEN(ok && HAS(seats, n), follow(n)) }
   WHEN(ok, gather(ME.basis, ME.promised); judge(ME.basis, etcd));
-#ifndef OMIT_NOTICE_OF_SEATS
-  WHEN(ok && ((seats | BIT(i)) & ~SAVERS(etcd)) != 0 && (ME.phase == leads || SIZE(etcd) <= 3), give_notice(etcd));
-#endif
-  if
-  :: ok -> changes = changes + (ME.phase == leads);
-           derive(etcd); NEW.timeline = ME.promised; NEW.primary = i; NEW.sync = seats; NEW.epoch++;
+  WHEN(!ok, seats = 0)
+}
+
+inline seat() {
+  changes = changes + (ME.phase == leads);
+  derive(etcd); NEW.timeline = ME.promised; NEW.primary = i; NEW.sync = seats; NEW.epoch++;
 #ifndef OMIT_UNCONFIRMING
-           NEW.confirmed = false;
+  NEW.confirmed = false;
 #endif
-           EACH(n) { WHEN(HAS(seats, n) || n == i, NEW.named[n] = node[n].process) }
-           ME.phase = swapped; ME.next = records
-  :: else
-  fi
+  EACH(n) { WHEN(HAS(seats, n) || n == i, NEW.named[n] = node[n].process) }
+  ME.phase = swapped; ME.next = records
 }
 
 inline look_again() {
@@ -263,9 +263,12 @@ inline choose(set) { MAYBE(set, 0); MAYBE(set, 1); MAYBE(set, 2); MAYBE(set, 3);
 inline choose_one() { select (seats : 0 .. NODES - 1); skip }
 inline choose_heard() { heard = BIT(i); choose(heard) }
 /* More witnesses than it takes, and a notice that fails, can only stop a rival. */
-inline choose_witnesses() {
-  if :: witnesses = BIT(REPOSITORY) :: choose(witnesses); WHEN(COUNT(witnesses) != 2, witnesses = BIT(REPOSITORY)) fi;
-  witnesses = witnesses | BIT(i)
+inline notify(r) {
+  choose(witnesses);
+  d_step {
+    WHEN(COUNT(witnesses) != 2 || (witnesses & ~record[r].members) != 0, witnesses = BIT(REPOSITORY));
+    witnesses = witnesses | BIT(i); give_notice(r)
+  }
 }
 
 #define READS_OWN_CLAIM (record[etcd].claimed == ME.promised && record[etcd].epoch >= ME.told)
@@ -292,16 +295,24 @@ init {
     :: else ->
       if
       :: d_step { promise(i, record[etcd].claimed) }
-      :: ME.phase == idle && timelines <= CLAIMS && HAS(record[etcd].members, i) ->
-         choose_heard(); choose_witnesses(); d_step { stand() }
+      :: ME.phase == idle && timelines <= CLAIMS && HAS(record[etcd].members & CANDIDATES, i) ->
+#ifndef OMIT_NOTICE_OF_ELECTIONS
+         WHEN(SIZE(etcd) > 3, notify(etcd));
+#endif
+         skip; d_step { stand() }
       :: d_step { ME.phase == noticed && record[ME.next].landed ->
            t = ME.next; stop_turn(i); promise(i, record[t].claimed);
            WHEN(ME.promised == record[t].claimed, ME.phase = fencing; ME.basis = t) }
       :: ME.phase == fencing -> choose_heard(); d_step { fence() }
       :: (ME.phase == won || (ME.phase == leads && changes < CHANGES)) && READS_OWN_CLAIM ->
          choose(seats);
-         WHEN(seats != 0 && COUNT(seats) <= 2 && (seats & ~record[etcd].members) == 0,
-              choose_heard(); choose_witnesses(); d_step { seat() })
+         WHEN(COUNT(seats) > SEATS || (seats & ~record[etcd].members) != 0, seats = 0);
+         WHEN(seats != 0, choose_heard(); d_step { check_seats() });
+#ifndef OMIT_NOTICE_OF_SEATS
+         WHEN(seats != 0 && ((seats | BIT(i)) & ~SAVERS(etcd)) != 0 && (ME.phase == leads || SIZE(etcd) <= 3),
+              notify(etcd));
+#endif
+         WHEN(seats != 0, d_step { seat() })
       :: ME.phase == swapped && record[ME.next].landed -> choose_heard(); d_step { look_again() }
       :: written_on != 0 && !ME.holds && (ME.phase == won || ME.phase == swapped || ME.phase == leads) ->
          choose_one(); d_step { WHEN(node[seats].holds, follow(seats)) }
@@ -324,29 +335,29 @@ init {
          fi
 #if MEMBERS < NODES
       :: ME.phase == leads && READS_OWN_CLAIM && record[etcd].members != ALL && removals == 0 ->
-         choose_heard(); choose_witnesses(); choose_one();
+         choose_heard(); choose_one();
          d_step {
            gather(ME.basis, ME.promised); judge(ME.basis, etcd); ok = ok && seats < MEMBERS && seats != i && !HAS(lost, seats);
-           WHEN(ok, give_notice(etcd));
+           WHEN(ok, witnesses = BIT(i) | BIT(REPOSITORY); give_notice(etcd));
            if
            :: ok -> removals++; derive(etcd); NEW.members = ALL; NEW.epoch++; NEW.confirmed = false; land(records); tell(i, etcd)
 #ifndef OMIT_TELLING_OF_A_NEWCOMER
-                    ; witnesses = BIT(i) | BIT(seats) | witnesses; give_notice(etcd)
+                    ; witnesses = BIT(i) | BIT(seats); give_notice(etcd)
 #endif
            :: else
            fi
          }
 #endif
-      :: removals < REMOVALS && HAS(record[etcd].members, i) ->
+      :: removals < REMOVALS && HAS(record[etcd].members & (CANDIDATES | 1), i) ->
          choose_heard(); choose_one();
          d_step {
            answers = heard & record[etcd].members; judge(etcd, etcd);
-           WHEN(ok && SIZE(etcd) == 4, witnesses = BIT(i) | BIT(REPOSITORY); give_notice(etcd));
 #ifdef UNPROVEN_REMOVAL
            ok = true;
 #endif
            if
            :: ok && !HAS(SAVERS(etcd), seats) && HAS(record[etcd].members, seats) ->
+              WHEN(SIZE(etcd) == 4, witnesses = BIT(i) | BIT(REPOSITORY); give_notice(etcd));
               removals++; derive(etcd); NEW.members = NEW.members & ~BIT(seats);
 #ifdef WATCH
               WHEN(!HAS(heard, seats), land(records)); NEW.revision = (NEW.landed -> NEW.revision : 0)
@@ -362,6 +373,9 @@ init {
          :: weak == NOBODY || weak == i -> weak = i; ME.log = 1; ME.holds = false; notice[i] = 0; giver[i] = 0
          :: true
          fi
+#ifdef LATE_ANSWER
+      :: ME.phase == leads -> ME.watches = true
+#endif
 #ifdef WITHOUT
       :: weak == NOBODY -> weak = i; lost = BIT(i); stop_turn(i) /* Its disk is lost, and declared so. */
 #endif

@@ -1,4 +1,4 @@
-"""Checks failover.pml with spin. TIDELINE_MODEL sets larger bounds, such as "TIMELINES=3 AIMS=0"."""
+"""Checks the models with spin. TIDELINE_MODEL sets failover.pml's bounds, such as "TIMELINES=3 AIMS=0"."""
 
 import os
 import shutil
@@ -9,10 +9,10 @@ import pytest
 from harness import require_tool
 
 
-def verify(folder, *macros):
-    shutil.copy(Path(__file__).with_name("failover.pml"), folder)
+def verify(folder, *macros, model="failover.pml"):
+    shutil.copy(Path(__file__).with_name(model), folder)
     for command in (
-        [require_tool("spin"), "-a", *(f"-D{macro}" for macro in macros), "failover.pml"],
+        [require_tool("spin"), "-a", *(f"-D{macro}" for macro in macros), model],
         ["gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-o", "pan", "pan.c"],
         ["./pan", "-w24"],
     ):
@@ -20,10 +20,14 @@ def verify(folder, *macros):
     return output
 
 
+def holds(output):
+    return "errors: 0" in output and "Search not completed" not in output and "too small" not in output
+
+
 @pytest.mark.parametrize("world", [[], ["TWIN"]])
 def test_no_reachable_state_loses_a_saved_write(folder, world):
     output = verify(folder, *world, *os.environ.get("TIDELINE_MODEL", "TIMELINES=2").split())
-    assert "errors: 0" in output and "Search not completed" not in output and "too small" not in output
+    assert holds(output)
 
 
 @pytest.mark.parametrize(
@@ -44,3 +48,46 @@ def test_leaving_out_a_step_loses_one(folder, step):
 
 def test_counting_a_name_in_place_of_an_incarnation_loses_one(folder):
     assert "assertion violated" in verify(folder, "TWIN", "OMIT_RECORDING_INCARNATIONS")
+
+
+FOUR = "NODES=4 RESTARTS=0 CANDIDATES=2"
+
+
+@pytest.mark.parametrize(
+    "world",
+    [
+        "SYNC=2",
+        "WITHOUT",
+        "CANDIDATES=2 CLAIMS=2",
+        FOUR,
+        f"{FOUR} MEMBERS=3",
+        f"{FOUR} REMOVALS=1 CHANGES=0",
+        "WATCH",
+        f"{FOUR} WATCH REMOVALS=1",
+    ],
+)
+def test_no_write_is_lost_when_etcd_goes_back(folder, world):
+    assert holds(verify(folder, *world.split(), model="rivals.pml"))
+
+
+@pytest.mark.parametrize(
+    "world",
+    [
+        f"{FOUR} WATCH REMOVALS=1 UNPROVEN_REMOVAL",
+        "WATCH LATE_ANSWER",
+        f"{FOUR} WATCH QUICK_RETURN",
+        "OMIT_SUSPECTING_RESTARTS",
+        "OMIT_KEEPING_UNKNOWN_TIMELINES",
+        "SYNC=2 OMIT_NOTICE_OF_SEATS",
+        "SYNC=2 OMIT_FENCING_TWO",
+        "CLAIMS=2 CHANGES=0 OMIT_HEEDING_UNRECORDED_WRITES",
+        "CANDIDATES=2 CLAIMS=2 OMIT_UNCONFIRMING",
+        "CANDIDATES=2 CONFIRMATIONS=1 OMIT_REREADING_THE_CLAIM",
+        f"{FOUR} OMIT_HEEDING_NOTICES",
+        f"{FOUR} OMIT_NOTICE_OF_ELECTIONS",
+        f"{FOUR} OMIT_LOOKING_AGAIN",
+        f"{FOUR} MEMBERS=3 OMIT_TELLING_OF_A_NEWCOMER",
+    ],
+)
+def test_the_old_rule_loses_one_and_so_does_leaving_out_a_safeguard(folder, world):
+    assert "assertion violated" in verify(folder, *world.split(), model="rivals.pml")

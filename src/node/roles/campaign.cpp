@@ -235,7 +235,8 @@ std::vector<NodeReport> probe_members(Standing& standing, Links& links, const Sh
 }
 
 Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Service& service,
-                         const ShardRecord& record, Reports probed, Mandate mandate, const Losses& losses) {
+                         const ShardRecord& record, Reports probed, Mandate mandate, const Losses& losses,
+                         const std::stop_token& called_off) {
   const bool takes_archive = mandate == Mandate::kAcceptDataLoss || record.awaits_archive;
   std::vector<NodeReport> known(probed.begin(), probed.end());
   if (takes_archive) {

@@ -122,7 +122,7 @@ class Driver {
     standing_.set_activity(Standing::Activity::kCampaigning);
     auto victory = campaign(storage_, standing_, links_, service_, stand.record, stand.reports,
                             order != nullptr ? order->mandate() : Mandate::kNone,
-                            order != nullptr ? order->losses() : Losses());
+                            order != nullptr ? order->losses() : Losses(), turn_.stop);
     const Result<> outcome =
         victory ? Leader(storage_, standing_, links_, service_, repairs_, *std::move(victory))
                       .run(stand.why, order)
