@@ -55,7 +55,7 @@ bool is_open(std::uint64_t notice, const ShardRecord& record) {
 
 bool election_needs_notice(const ShardRecord& record, Reports reports) {
   const auto takes_part = [&](const std::string& name) { return report_of(reports, name) != nullptr; };
-  return !is_exempt(record) && (record.members.size() > kNoticeWitnesses ||
+  return !is_exempt(record) && (record.members.size() + record.departed > kNoticeWitnesses ||
                                 std::ranges::count_if(savers_of(record), takes_part) < 2);
 }
 

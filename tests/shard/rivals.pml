@@ -91,7 +91,7 @@ hidden byte n, t, ok, rival, suspects, unnamed, extra, answers, best, rank, best
 #define SELF (10 * ME.process + i)
 #define NAMED(r, n) (record[r].named[n] == node[n].process)
 #define SAVERS(r) (record[r].sync | BIT(record[r].primary))
-#define SIZE(r) COUNT(record[r].members)
+#define SIZE(r) (COUNT(record[r].members) + record[r].departed)
 #define IS_RIVALS(r, n) (notice[n] >= record[r].epoch && giver[n] != SELF)
 
 inline derive(from) {
@@ -357,7 +357,7 @@ init {
 #endif
            if
            :: ok && !HAS(SAVERS(etcd), seats) && HAS(record[etcd].members, seats) ->
-              WHEN(SIZE(etcd) == 4, witnesses = BIT(i) | BIT(REPOSITORY); give_notice(etcd));
+              WHEN(COUNT(record[etcd].members) == 4, witnesses = BIT(i) | BIT(REPOSITORY); give_notice(etcd));
               removals++; derive(etcd); NEW.members = NEW.members & ~BIT(seats);
 #ifdef WATCH
               WHEN(!HAS(heard, seats), land(records)); NEW.revision = (NEW.landed -> NEW.revision : 0)
