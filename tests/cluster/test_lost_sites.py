@@ -119,6 +119,7 @@ def test_one_of_two_silent_witnesses_is_declared_lost(machines, folder):
     machines.sql(Payments.TABLE)
     add_a_fourth(machines)
     machines.await_archive()
+    machines.await_noted_etcd()
     saver, spare, away = sorted({"n1", "n2", "n3", "n4"} - {machines.primary()})
     for name in (spare, away):
         machines.processes[name, "serve"].kill()
@@ -212,6 +213,11 @@ def test_a_region_that_returns_stands_down_once_it_meets_the_one_that_took_over(
     machines.power_off("n3")
     for node in ("n1", "n2"):
         machines.start(node, "serve-etcd", "serve")
+    eventually(
+        "a decision", lambda: machines.status()["primary"] or "or been replaced" in machines.reason("n1")
+    )
+    assert not machines.status()["primary"]
+    machines.run("failover", "--without", "n3")  # By an operator who does not know that n3 took over.
     machines.primary()
     for _ in range(3):  # Its timelines now outnumber those of n3.
         eventually("a switchover", lambda: machines.run("switchover", check=False).returncode == 0)

@@ -55,6 +55,16 @@ def copy_machine(machines, node, target):
         process.send_signal(signal.SIGCONT)
 
 
+def snapshot_etcd(shard):
+    """Returns once the primary has seen that etcd kept the record through that restart."""
+    log = shard.dir / f"{shard.primary()}.log"
+    shard.run("cluster", "stop", "etcd")
+    shutil.copytree(shard.dir / "etcd", shard.dir / "snapshot")
+    before = log.read_text().count("etcd.noted")
+    shard.run("cluster", "start", "etcd")
+    eventually("etcd is noted", lambda: log.read_text().count("etcd.noted") > before)
+
+
 def pay_with_n3_after_a_copy_of_n1(folder, machines):
     """Leaves all machines off, and n1's destroyed. Only n3 has the payment."""
     machines.sql(Payments.TABLE)
@@ -330,10 +340,9 @@ def test_a_shard_restarts_without_one_machine(folder, machines, repository):
         (folder / "repo").rename(folder / "unmounted")
     for node in ("n1", "n2"):
         machines.start(node, "serve-etcd", "serve")
-    if repository == "away":
-        assert not leader_or_reason(machines, "n2", "waiting for n3, or for the repository")
-        assert "only on n3" in machines.refusal("failover")
-        machines.run("node", "remove", "n3")
+    assert not leader_or_reason(machines, "n2", "waiting for n3, since")
+    assert "only on n3" in machines.refusal("failover")
+    machines.run("node", "remove", "n3")
     machines.primary()
     assert machines.sql(PAID) == [(1, 5)]
 
@@ -348,14 +357,12 @@ def test_a_snapshot_passes_over_no_write_that_the_archive_missed(new_shard, repo
     shard.await_sync_set("n2", "n3")
     for name in ("n4", "n5"):
         shard.run("node", "unbar", name)
-    shard.run("cluster", "stop", "etcd")
-    shutil.copytree(shard.dir / "etcd", shard.dir / "snapshot")
+    snapshot_etcd(shard)
     conninfo = shard.conninfo("n1")
     for name in ("n2", "n3"):
         shard.signal(name, signal.SIGSTOP)
     frozen_at = time.monotonic()
     (shard.dir / "repo").rename(shard.dir / "unmounted")
-    shard.run("cluster", "start", "etcd")
     shard.await_sync_set("n4", "n5")
     with Payments(conninfo) as payments:
         eventually("they have missed a while", lambda: time.monotonic() > frozen_at + 6)
@@ -426,18 +433,20 @@ def test_an_older_disk_from_a_replacement_passes_over_no_write(folder, spawn):
     eventually(
         "n4 has taken it", lambda: machines.started_in_etcd("n3") == machines.started_in_etcd("n1") == 3
     )
+    eventually("n4 is barred", lambda: machines.run("node", "bar", "n4", check=False).returncode == 0)
+    machines.start("n4", "serve")
+    machines.await_state("n4", "standby")
     machines.processes["n3", "serve-etcd"].kill()
     machines.power_off("n2")
     machines.await_sync_set("n3")
     copy_machine(machines, "n1", folder / "older")
-    # A slow copy breaks n1's watch, without which n4 may not join. Hearing n3 for two seconds mends it.
     eventually("etcd has a majority", lambda: machines.etcd_value("n1", "shards"))
     machines.await_state("n1", "primary")
-    thawed_by = time.monotonic()
-    eventually("n1 keeps watch", lambda: time.monotonic() > thawed_by + 3)
     machines.await_state("n3", "standby")
+    copy = machines.data("n1") / "shard.json"
+    eventually("the record is confirmed", lambda: '"confirmed":true' in copy.read_text())
     machines.power_off("n3")
-    machines.start("n4", "serve")
+    eventually("n4 may save", lambda: machines.run("node", "unbar", "n4", check=False).returncode == 0)
     machines.await_sync_set("n4")
     machines.await_state("n1", "primary")
     sql(primary, "INSERT INTO payments VALUES (1, 5)")
@@ -509,12 +518,10 @@ def test_standbys_learn_from_their_primary_that_etcd_went_back(new_shard):
     shard.run("node", "bar", "n5")
     shard.await_sync_set("n2", "n3")
     shard.run("node", "unbar", "n5")
-    shard.run("cluster", "stop", "etcd")
-    shutil.copytree(shard.dir / "etcd", shard.dir / "snapshot")
+    snapshot_etcd(shard)
     conninfo, unaware = shard.conninfo("n1"), ("n2", "n3", "n4")
     for name in unaware:
         shard.signal(name, signal.SIGSTOP)
-    shard.run("cluster", "start", "etcd")
     shard.await_sync_set("n5")
     shard.run("cluster", "stop", "etcd")
     shutil.rmtree(shard.dir / "etcd")

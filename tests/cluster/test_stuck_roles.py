@@ -189,7 +189,7 @@ def test_an_election_in_doubt_waits_for_far_members(new_shard):
             restart(shard, name, f"peer_routes={','.join(routes)}")
         shard.run("cluster", "stop", "etcd")
         shard.kill("n1")
-        time.sleep(6)  # The fault: longer than RecordMonitor::kLongestGap.
+        time.sleep(6)  # The fault.
         shard.run("cluster", "start", "etcd")
         shard.sql(PAY, node=shard.primary(other_than="n1"))
 

@@ -93,10 +93,12 @@ def test_a_single_node_that_restarts_while_it_grows_goes_on_and_says_so(lone_nod
 def lose_together(shard, *names):
     """Without etcd, the set cannot shrink to the one that dies last."""
     shard.await_sync_set(*names)
-    shard.run("cluster", "stop", "etcd")
-    for name in names:
-        shard.run("cluster", "stop", name)
-    shard.run("cluster", "start", "etcd")
+    shard.signal("etcd", signal.SIGSTOP)
+    try:
+        for name in names:
+            shard.run("cluster", "stop", name)
+    finally:
+        shard.signal("etcd", signal.SIGCONT)
     eventually("etcd is back", lambda: shard.run("resume", check=False).returncode == 0)
     shard.await_sync_set(*names)
 

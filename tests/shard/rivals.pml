@@ -92,7 +92,7 @@ hidden byte n, t, ok, rival, suspects, unnamed, extra, answers, best, rank, best
 #define NAMED(r, n) (record[r].named[n] == node[n].process)
 #define SAVERS(r) (record[r].sync | BIT(record[r].primary))
 #define SIZE(r) (COUNT(record[r].members) + record[r].departed)
-#define IS_RIVALS(r, n) (notice[n] >= record[r].epoch && giver[n] != SELF)
+#define IS_RIVALS(r, n) (notice[n] > record[r].epoch || (notice[n] == record[r].epoch && giver[n] != SELF))
 
 inline derive(from) {
   records++;

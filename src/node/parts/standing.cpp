@@ -80,7 +80,7 @@ Result<Promise<Result<>>> Standing::order(Mandate mandate, const Losses& losses)
   const std::scoped_lock lock(mutex_);
   if (closed_) return fail(ErrorCode::kStopped, "{} is stopping", name_);
   // One that cannot rule out a rival may be the only node left to take the order.
-  if (view_.state == NodeState::kPrimary && !(starved_ && mandate == Mandate::kAcceptDataLoss))
+  if (view_.state == NodeState::kPrimary && mandate != Mandate::kAcceptDataLoss)
     return fail(ErrorCode::kInvalid, "{} is already the primary", name_);
   // It may be waiting for the very member that is now declared lost.
   const bool starts_over = !losses.members.empty();

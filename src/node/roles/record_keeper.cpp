@@ -1,6 +1,8 @@
 #include "node/roles/record_keeper.h"
 
+#include "base/logging.h"
 #include "node/roles/rival_check.h"
+#include "runtime/backoff.h"
 
 namespace tideline {
 namespace {
@@ -65,17 +67,24 @@ Result<> RecordKeeper::store_confirmation(const std::stop_token& stop) {
 }
 
 void RecordKeeper::note_etcds_processes(const std::stop_token& stop) {
+  bool is_news = false;
   const auto prove = [&]() -> Result<> {
+    is_news = true;
     TRY(reread_claim(links_, proven().claimed, stop));
     return check({}, stop);
   };
+  // Members of etcd tend to start around an election, or after it was away.
+  Backoff pause(kRetryGap, kNoteGap);
   Instant due;
   do {
     if (!links_.records.answers()) {
-      due = {};  // It may be restarting.
+      pause.reset();
+      due = {};
     } else if (now() >= due) {
-      (void)links_.records.continuity().note(prove, stop);
-      due = now() + kNoteGap;
+      is_news = false;
+      if (links_.records.continuity().note(prove, stop) && is_news)
+        report_info("etcd.noted", "etcd has new processes, and has kept the shard's record");
+      due = now() + pause.next();
     }
   } while (sleep_for(kRetryGap, stop));
 }
