@@ -1,7 +1,6 @@
 """etcd forgets a change of roles, and those who saved writes under it are silent."""
 
 import contextlib
-import shutil
 import signal
 import socket
 import threading
@@ -143,7 +142,9 @@ def test_a_late_acknowledgement_does_not_show_that_a_primary_still_leads(folder,
         time.sleep(3)
         relay.deliver()
         machines.start("n3", "serve")
-        eventually("a decision", lambda: "n3" in machines.standbys() or "still leads" in machines.reason("n3"))
+        eventually(
+            "a decision", lambda: "n3" in machines.standbys() or "still leads" in machines.reason("n3")
+        )
     eventually("a decision", lambda: "n3" in machines.standbys() or doubts_etcd(machines))
     assert "n3" not in machines.standbys()
 

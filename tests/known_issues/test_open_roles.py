@@ -52,7 +52,7 @@ def test_etcd_and_three_of_five_restart_without_the_repository(new_shard):
     start(shard, "etcd", "n2", "n3", "n1")
 
     def waits():
-        return any("or for the repository" in node["reason"] for node in shard.status()["nodes"])
+        return any("gone back in time" in node["reason"] for node in shard.status()["nodes"])
 
     eventually("a decision", lambda: shard.status()["primary"] or waits())
     with shows_the_bug():

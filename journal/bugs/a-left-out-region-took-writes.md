@@ -1,0 +1,13 @@
+# A region that was left out acknowledged writes
+
+**Found by** the outside check of suspected losses; it was a known issue. The home region lost power, and a far node took over with `recover-etcd`. Home booted before the link was back, elected with its own etcd, and acknowledged a payment that the shard never had.
+
+**Cause.** After a restart of everything, the repository could stand in for a silent member. But the far node had moved on to another repository.
+
+**Fix.** If every node that answers has restarted, and so has etcd, only the silent members can end the wait, or an operator.
+
+**Test.** `test_a_region_that_returns_stands_down_once_it_meets_the_one_that_took_over`, and `Rivals.NodesThatAllRestartedMayHaveBeenLeftOut`.
+
+**Cost.** A shard that loses all power while a member is away no longer starts by itself. It needs that member, `failover --without` or `node remove`. The two cases look the same from inside.
+
+**Not fixed.** A region that was only cut off, so that its nodes or its etcd ran on, still takes writes after it is left out. For those nodes that is the same run as the death of the far node, which must stop nothing.
