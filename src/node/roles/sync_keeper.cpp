@@ -102,7 +102,7 @@ bool SyncKeeper::swap(ShardRecord record, const std::stop_token& stop) {
   if (const Result<> prepared = set_.in_doubt() ? Result<>() : prepare(); !prepared) {
     set_.aim_for(set_.recorded());
     count();
-    hold_off(prepared.error());
+    if (!stop.stop_requested()) hold_off(prepared.error());
     return false;
   }
   set_.begin_swap();
@@ -184,7 +184,7 @@ bool SyncKeeper::settle(const ShardRecord& record, const std::stop_token& stop) 
   const Seats recorded = record.sync_seats();
   if (recorded != set_.recorded()) {
     if (const Result<> checked = record_keeper_.check(leaving(), stop); !checked) {
-      hold_off(checked.error());
+      if (!stop.stop_requested()) hold_off(checked.error());
       return false;
     }
     record_keeper_.set_proven(record);
