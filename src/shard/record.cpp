@@ -75,6 +75,8 @@ Result<ShardRecord> record_of(const Json& sealed) {
   record.restored_timeline = json.value("restored_timeline", std::uint64_t{0});
   record.abandoning_timeline = json.value("abandoning_timeline", std::uint64_t{0});
   record.loss_before_abandoning = json.value("loss_before_abandoning", std::uint64_t{0});
+  record.lost_repository = json.value("lost_repository", false);
+  record.lost_second_repository = json.value("lost_second_repository", false);
   record.awaits_archive = json.value("awaits_archive", false);
   if (const std::string stopped_at = json.value("stopped_at", ""); !stopped_at.empty())
     record.stopped_at = Lsn(std::stoull(stopped_at));
@@ -218,6 +220,8 @@ Bytes ShardRecord::encode() const {
                      {"abandoning_timeline", abandoning_timeline},
                      {"loss_before_abandoning", loss_before_abandoning},
                      {"awaits_archive", awaits_archive},
+                     {"lost_repository", lost_repository},
+                     {"lost_second_repository", lost_second_repository},
                      {"stopped_at", stopped_at ? std::to_string(stopped_at->offset()) : ""},
                      {"generation", generation}};
   return text_of({{"version", upgraded ? kUpgradedRecordVersion : kRecordVersion},

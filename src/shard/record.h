@@ -92,8 +92,10 @@ struct ShardRecord {
   // The newest that counts as lossy only since it abandoned a timeline that had let no client in.
   std::uint64_t abandoning_timeline = 0;
   std::uint64_t loss_before_abandoning = 0;  // last_loss() until then.
-  // These two hold until the next timeline is recorded.
-  bool awaits_archive = false;  // The archive has saved log that no member has, which the winner must fetch.
+  // These four hold until the next timeline is recorded.
+  bool awaits_archive = false;   // The archive has saved log that no member has, which the winner must fetch.
+  bool lost_repository = false;  // It need not read one that `recover-etcd` was told is lost.
+  bool lost_second_repository = false;
   std::optional<Lsn> stopped_at;  // The primary has stopped, and acknowledged nothing past here.
 
   // Rises with each swap, so that a node notices an etcd that was restored from an older snapshot.

@@ -62,6 +62,18 @@ def test_recovering_etcd_with_a_loss_keeps_what_was_archived(shard):
     assert shard.sql(PAID) == [(1, 5)]
 
 
+def test_the_election_after_recovering_etcd_knows_that_the_second_repository_is_lost(new_shard, folder):
+    (folder / "far").mkdir()
+    shard = new_shard().up(settings=[harness.STEADY, f"second_repo={folder / 'far'}"])
+    leave_a_payment_to_the_archive(shard)
+    empty_etcd(shard)
+    (folder / "far").rename(folder / "gone")
+    start(shard, "n3")
+    without = ("--without", "n1", "--without", "n2", "--without-second-repository")
+    shard.run("recover-etcd", *without, "--accept-data-loss")
+    assert shard.sql(PAID, node=shard.primary()) == [(1, 5)]
+
+
 def test_recovering_etcd_misses_a_member_that_the_others_never_heard_of(new_shard):
     shard = new_shard().up(standbys=1)
     shard.sql(Payments.TABLE)

@@ -235,8 +235,10 @@ std::vector<NodeReport> probe_members(Standing& standing, Links& links, const Sh
 }
 
 Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Service& service,
-                         const ShardRecord& record, Reports probed, Mandate mandate, const Losses& losses,
+                         const ShardRecord& record, Reports probed, Mandate mandate, Losses losses,
                          const std::stop_token& called_off) {
+  losses.repository |= record.lost_repository;
+  losses.second_repository |= record.lost_second_repository;
   const bool takes_archive = mandate == Mandate::kAcceptDataLoss || record.awaits_archive;
   std::vector<NodeReport> known(probed.begin(), probed.end());
   if (takes_archive) {

@@ -30,6 +30,6 @@ struct Victory {
 // the claim.
 [[nodiscard]] Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Service& service,
                                        const ShardRecord& record, Reports probed, Mandate mandate,
-                                       const Losses& losses, const std::stop_token& called_off);
+                                       Losses losses, const std::stop_token& called_off);
 
 }  // namespace tideline

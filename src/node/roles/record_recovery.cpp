@@ -82,6 +82,8 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
                 leader->name);
   }
   record.awaits_archive = archive.is_ahead_of(record, probed);
+  record.lost_repository = record.awaits_archive && losses.repository;
+  record.lost_second_repository = record.awaits_archive && losses.second_repository;
   if (record.awaits_archive && !accept_data_loss) {
     return fail(
         ErrorCode::kConflict,
