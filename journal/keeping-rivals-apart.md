@@ -48,6 +48,9 @@ The model has no zones, rollbacks, empty sync sets or older releases, and nothin
 - **A candidate that vouches alone need fence nobody.** The same happened. It now fences a second member.
 - **A shard of four that has just lost a member can elect like one of three.** The model let an earlier swap land that seated the removed node. Such an election now gives notice too.
 - **Any notice of a process is its own.** One of a later epoch hid a rival's. Only the one of the record in question is.
+- **Every shard can afford notices.** The torture run demands writes from two of five nodes while the repository is away, and got none. Both cannot be had: if two can change roles without a trace, the other three cannot elect
+  while a member of etcd is down. With several members of etcd the second matters more, since that is the loss of a zone. With one outside member it cannot happen, so such a shard gives no notices.
+  The torture run has such an etcd, so only the tests with several machines exercise notices on real processes.
 
 ## What it costs
 
@@ -56,7 +59,7 @@ The time was not measured, since the machine was crowded.
 
 These went on in 0.5.0, and now wait:
 
-- Fewer than three members run, the repository is away, and a shard of four or more must elect, or a node from outside the sync set must join it.
+- etcd has several members, fewer than three nodes run, the repository is away, and a shard of four or more must elect, or a node from outside the sync set must join it.
 - A member of etcd is down or has just restarted, and there are three suspects, or two without the repository.
 - [All nodes and etcd restart, and a member stays away.](bugs/a-left-out-region-took-writes.md)
 

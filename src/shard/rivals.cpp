@@ -43,7 +43,7 @@ std::uint64_t count_suspects(const ShardRecord& record, const Names& members, Re
 bool is_named(const ShardRecord& record, const NodeReport& report) {
   const Incarnation named = record.seat(report.name).incarnation;
   // 0.5.0 names no spare standby, and a failover must not wait for that.
-  return named == Incarnation::kNone ? !record.all_give_notice && report.trusted
+  return named == Incarnation::kNone ? !record.confirmed && !record.all_give_notice && report.trusted
                                      : named == report.incarnation;
 }
 

@@ -73,8 +73,13 @@ class Notice {
 
 }  // namespace
 
+bool wants_notices(const Config& config) {
+  return config.etcd_endpoints.size() > 1 || !config.etcd_peers.empty();
+}
+
 Result<> give_notice(Links& links, const ShardRecord& record, const Names& lost,
                      const std::stop_token& stop) {
+  if (!record.all_give_notice && !wants_notices(links.config)) return {};
   // Without a repository, no election relies on notices.
   return links.repo.repository() ? Notice(links, record, lost).give(stop) : Result<>();
 }

@@ -5,6 +5,10 @@
 
 namespace tideline {
 
+// Whether some of etcd can fail together with nodes, while the rest goes on. Only then are notices worth
+// their price, which is that two members cannot change roles without the repository.
+[[nodiscard]] bool wants_notices(const Config& config);
+
 // Gives one of `record`, which etcd has just given. Those that an operator has declared `lost` are excused as
 // witnesses. One that fails is not taken back, since that could close a rival's.
 [[nodiscard]] Result<> give_notice(Links& links, const ShardRecord& record, const Names& lost,

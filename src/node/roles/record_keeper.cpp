@@ -1,6 +1,7 @@
 #include "node/roles/record_keeper.h"
 
 #include "base/logging.h"
+#include "node/roles/notices.h"
 #include "node/roles/rival_check.h"
 #include "runtime/backoff.h"
 
@@ -37,7 +38,7 @@ void RecordKeeper::set_proven(const ShardRecord& record) {
 ShardRecord RecordKeeper::as_confirmed(ShardRecord record) const {
   record.confirmed = true;
   record.departed = 0;
-  bool all_give_notice = true;
+  bool all_give_notice = record.all_give_notice || wants_notices(links_.config);
   for (const Member& member : record.members) {
     if (member.name == record.primary) continue;
     const std::optional<Incarnation> process = links_.peers->last_seen(member);
@@ -82,9 +83,10 @@ void RecordKeeper::note_etcds_processes(const std::stop_token& stop) {
       due = {};
     } else if (now() >= due) {
       is_news = false;
-      if (links_.records.continuity().note(prove, stop) && is_news)
+      const bool noted = links_.records.continuity().note(prove, stop).has_value();
+      if (noted && is_news)
         report_info("etcd.noted", "etcd has new processes, and has kept the shard's record");
-      due = now() + pause.next();
+      if (noted || !is_news) due = now() + pause.next();
     }
   } while (sleep_for(kRetryGap, stop));
 }
