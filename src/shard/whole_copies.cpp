@@ -7,9 +7,14 @@ bool is_whole(const NodeReport& node) { return node.sound && node.end > Lsn() &&
 
 }  // namespace
 
+bool is_primary(const ShardRecord& record, const NodeReport& node) {
+  return node.leading && record.seat(record.primary) == Seat{node.name, node.incarnation};
+}
+
 Result<> require_two_whole_copies(const ShardRecord& record, Reports reports, const std::string& name) {
   // Beside a primary, a sound node that does not serve may be under repair.
-  const bool is_led = std::ranges::any_of(reports, &NodeReport::leading);
+  const bool is_led =
+      std::ranges::any_of(reports, [&](const NodeReport& node) { return is_primary(record, node); });
   const auto counts = [&](const NodeReport& node) {
     return node.name != name && !record.is_barred(node.name) && is_whole(node) &&
            (!is_led || node.leading || node.serving);

@@ -44,13 +44,14 @@ Result<> check_copies_without(Standing& standing, Links& links, const std::strin
   if (record.member(name) == nullptr || name == record.primary || record.timeline == Timeline()) return {};
   const NodeReport own = standing.report();
   const auto judge = [&](Canvass answers) -> Result<> {
-    if (std::ranges::any_of(answers.reports, &NodeReport::leading) && !own.leading)
+    if (std::ranges::any_of(answers.reports,
+                            [&](const NodeReport& node) { return is_primary(record, node); }))
       return fail(not_primary(links));
     answers.reports.push_back(own);
     return require_two_whole_copies(record, answers.reports, name);
   };
   const Question question{.patience = kCountingTime, .enough = [&](const Canvass& answers) {
-                            return own.leading && judge(answers).has_value();
+                            return is_primary(record, own) && judge(answers).has_value();
                           }};
   return judge(links.peers->canvass(record.members, question, stop));
 }
