@@ -59,7 +59,7 @@ Result<> check_copies_without(Standing& standing, Links& links, const std::strin
 Result<> add_to_shard(Standing& standing, Links& links, Service& service, const Member& member, bool barred) {
   const auto leader = service.leader.borrow();
   if (!leader) return fail(not_primary(links));
-  const std::stop_token stop = leader.recalled();
+  const std::stop_token& stop = leader.recalled();
   const auto add = [&](ShardRecord& record) -> Result<> {
     const ShardRecord before = record;
     TRY(record.add_member(member));

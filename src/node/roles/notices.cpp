@@ -74,7 +74,7 @@ class Notice {
 }  // namespace
 
 bool wants_notices(const Config& config) {
-  return config.etcd_endpoints.size() > 1 || !config.etcd_peers.empty();
+  return config.etcd_endpoints.size() > 1 || config.etcd_peers.contains(config.name);
 }
 
 Result<> give_notice(Links& links, const ShardRecord& record, const Names& lost,
