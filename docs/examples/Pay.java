@@ -2,6 +2,7 @@
 //
 // JDBC_URL lists every node: jdbc:postgresql://db1:5432,db2:5432/ledger?user=app&targetServerType=primary
 import java.sql.*;
+import java.util.Properties;
 import java.util.Scanner;
 
 public class Pay {
@@ -28,13 +29,16 @@ public class Pay {
   }
 
   public static void main(String[] arguments) throws Exception {
+    var limits = new Properties(); // In seconds. A paused primary never answers.
+    limits.setProperty("connectTimeout", "2");
+    limits.setProperty("socketTimeout", "10");
     Connection connection = null;
     for (var input = new Scanner(System.in); input.hasNext(); ) {
       String key = input.next();
       long payer = input.nextLong(), payee = input.nextLong(), amount = input.nextLong();
       for (long deadline = System.nanoTime() + 60_000_000_000L; ; Thread.sleep(50)) {
         try {
-          if (connection == null) connection = DriverManager.getConnection(System.getenv("JDBC_URL"));
+          if (connection == null) connection = DriverManager.getConnection(System.getenv("JDBC_URL"), limits);
           pay(connection, key, payer, payee, amount);
           break;
         } catch (SQLException error) {

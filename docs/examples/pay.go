@@ -11,6 +11,7 @@ import (
 	"log"
 	"os"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgconn"
@@ -19,7 +20,19 @@ import (
 
 var temporaryStates = regexp.MustCompile("^(08|40|53|57|25006)")
 
+// Given the whole list, pgx 4.15 spends all of connect_timeout on the first silent node. So try each in turn.
+func connect(ctx context.Context, turn int) (*pgx.Conn, error) {
+	hosts, ports := strings.Split(os.Getenv("PGHOST"), ","), strings.Split(os.Getenv("PGPORT"), ",")
+	options := "target_session_attrs=read-write connect_timeout=2 host=" + hosts[turn%len(hosts)]
+	if port := ports[turn%len(ports)]; port != "" {
+		options += " port=" + port
+	}
+	return pgx.Connect(ctx, options)
+}
+
 func pay(ctx context.Context, connection *pgx.Conn, key string, payer, payee, amount int64) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second) // A paused primary never answers.
+	defer cancel()
 	return connection.BeginFunc(ctx, func(tx pgx.Tx) error {
 		tag, err := tx.Exec(ctx, "INSERT INTO transfers VALUES ($1, $2, $3, $4) ON CONFLICT (key) DO NOTHING",
 			key, payer, payee, amount)
@@ -36,6 +49,7 @@ func pay(ctx context.Context, connection *pgx.Conn, key string, payer, payee, am
 func main() {
 	ctx := context.Background()
 	var connection *pgx.Conn
+	var turn int
 	var key string
 	var payer, payee, amount int64
 	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
@@ -46,7 +60,8 @@ func main() {
 		for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
 			var err error
 			if connection == nil || connection.IsClosed() {
-				connection, err = pgx.Connect(ctx, "target_session_attrs=read-write connect_timeout=2")
+				connection, err = connect(ctx, turn)
+				turn++
 			}
 			if err == nil {
 				if err = pay(ctx, connection, key, payer, payee, amount); err == nil {

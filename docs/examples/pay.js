@@ -8,7 +8,8 @@ const { Client, DatabaseError } = require("pg");
 async function connectToPrimary() {
   const ports = process.env.PGPORT.split(",");
   for (const [i, host] of process.env.PGHOST.split(",").entries()) {
-    const client = new Client({ host, port: Number(ports[i]), connectionTimeoutMillis: 2000 });
+    // A paused primary never answers, so each query has a time limit.
+    const client = new Client({ host, port: Number(ports[i]), connectionTimeoutMillis: 2000, query_timeout: 10_000 });
     client.on("error", () => {}); // A connection lost while idle fails its next query.
     try {
       await client.connect();

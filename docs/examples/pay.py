@@ -3,16 +3,33 @@
 PGHOST and PGPORT list every node, separated by commas.
 """
 
+import contextlib
 import itertools
 import os
+import socket
 import sys
+import threading
 import time
+from collections.abc import Iterator
 
 import psycopg
 
 
+@contextlib.contextmanager
+def time_limit(connection: psycopg.Connection, seconds: float) -> Iterator[None]:
+    """Breaks the connection after that time, since a paused primary never answers."""
+    with socket.socket(fileno=os.dup(connection.fileno())) as same:
+        timer = threading.Timer(seconds, same.shutdown, [socket.SHUT_RDWR])
+        timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
+            timer.join()
+
+
 def pay(connection: psycopg.Connection, key: str, payer: int, payee: int, amount: int) -> None:
-    with connection.transaction():
+    with time_limit(connection, 10), connection.transaction():
         insert = "INSERT INTO transfers VALUES (%s, %s, %s, %s) ON CONFLICT (key) DO NOTHING"
         if connection.execute(insert, [key, payer, payee, amount]).rowcount == 0:
             return  # An earlier attempt was saved.
