@@ -159,6 +159,7 @@ void Notifier::roll_back_to(std::size_t mark) noexcept {
   if (mark == 0 && distinct_.bucket_count() > kKiB) decltype(distinct_)().swap(distinct_);
 }
 
+// What is queued stays until all changes are made, since a later one may listen again.
 void Notifier::change_channels() {
   for (const std::string& entry : pending_) {
     const std::string_view channel = parts_of(entry).first;
@@ -166,10 +167,12 @@ void Notifier::change_channels() {
       exchange_.listen(session_, queue_, std::string(channel));
       has_listened_ = true;
     } else if (Action{entry[0]} == Action::kUnlisten) {
-      channel.empty() ? exchange_.unlisten_all(session_, queue_)
-                      : exchange_.unlisten(session_, queue_, channel);
+      exchange_.unlisten(session_, queue_, channel);
+      while (channel.empty() && !queue_.channels.empty())
+        exchange_.unlisten(session_, queue_, *queue_.channels.begin());
     }
   }
+  if (queue_.channels.empty()) exchange_.unlisten_all(session_, queue_);
   channel_memory_.force(queue_.channels.size() * 2 * (kMaxChannelBytes + kOverheadBytes));
 }
 

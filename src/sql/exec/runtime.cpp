@@ -110,6 +110,11 @@ void Runtime::go_back() {
 }
 
 txn::Snapshot Runtime::take_snapshot() {
+  if (mode.has_outwaited_snapshot) [[unlikely]] {
+    throw SqlError(sqlstate::kActiveTransaction,
+                   "this transaction's snapshot does not show what it waited for")
+        .with_hint("Wait in a transaction of its own.");
+  }
   if (settings.effects().as_of != mode.as_of) [[unlikely]]
     go_back();
   txn::Snapshot snapshot = frame_->fixed_snapshot_ ? transaction.share(transaction, frame_->fixed_snapshot_)

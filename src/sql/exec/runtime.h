@@ -66,6 +66,8 @@ struct TransactionMode {
   bool deferrable = false;
   bool has_queried = false;
   bool in_savepoint = false;
+  bool is_explicit = false;
+  bool has_outwaited_snapshot = false;  // Its snapshot lacks what tideline_await_lsn() waited for.
   // Under REPEATABLE READ, an index that the transaction built holds rows newer than its snapshot.
   bool built_index = false;
   std::vector<TreeId> newer_tables;  // Likewise those that it rewrote, if they had changed since.

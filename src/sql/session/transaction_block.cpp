@@ -139,6 +139,7 @@ std::string_view TransactionBlock::run(const PgQuery__TransactionStmt& statement
         runtime_.warn(sqlstate::kActiveTransaction, "there is already a transaction in progress");
       set_mode(NODES(statement, options));
       state_ = State::kExplicit;
+      runtime_.mode.is_explicit = true;
       return statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN ? "BEGIN"
                                                                                  : "START TRANSACTION";
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT:

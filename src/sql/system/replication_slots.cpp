@@ -83,15 +83,18 @@ Value saved_on_primary(const Call& call) {
 
 Value position_on_standby(const Call& call) {
   Runtime& runtime = call.environment().session();
-  if (!runtime.in_recovery()) return {};
   const PageCache& cache = cache_of(runtime);
+  if (!runtime.in_recovery()) {  // As in PostgreSQL, it stays where replay ended.
+    const History history = cache.log().history();
+    return history.entries().size() > 1 ? position_value(history.entries().back().start) : Value();
+  }
   return position_value(function_name(call.expr).contains("replay") ? cache.applied()
                                                                     : cache.log().flushed().get());
 }
 
 Value await_position(const Call& call) {
   Runtime& runtime = call.environment().session();
-  if (runtime.mode.repeatable()) {
+  if (runtime.mode.repeatable() && runtime.mode.is_explicit) {
     throw SqlError(sqlstate::kActiveTransaction,
                    "this transaction's snapshot would not show what it waits for")
         .with_hint("Wait before BEGIN.");
@@ -103,6 +106,8 @@ Value await_position(const Call& call) {
       throw SqlError(sqlstate::kInvalidParameterValue, "{} is past the end of the primary's log", position);
     runtime.sleep(pause);
   }
+  if (runtime.mode.repeatable() && must(runtime.transaction.snapshot()).position() < position)
+    runtime.mode.has_outwaited_snapshot = true;
   return Value::bytes({});
 }
 
