@@ -12,6 +12,6 @@ SELECT 'The snapshot is taken.';
 SELECT format($$SELECT %L, count(*), sum(translate(left(md5(whole_row::text), 18), 'abcdef', '012345')::bigint)
                 FROM %I.%I AS whole_row$$, schemaname || '.' || tablename, schemaname, tablename)
 FROM pg_tables
-WHERE schemaname NOT IN ('pg_catalog', 'information_schema')
+WHERE schemaname NOT IN ('pg_catalog', 'information_schema') AND left(schemaname, 8) <> 'pg_temp_'
 ORDER BY schemaname, tablename \gexec
 COMMIT;

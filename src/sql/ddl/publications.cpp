@@ -363,7 +363,9 @@ const Index& index_for_identity(SchemaChange& change, const Table& table, std::s
   if (index->unique && (index->has_expressions() || index->predicate))
     throw unsupported("a partial or expression index as replica identity");
   const auto is_required = [&](const KeyPart& part) { return table.columns[part.column].not_null; };
-  if (index->unique && index->is_valid() && std::ranges::all_of(index->parts, is_required)) return *index;
+  // pg_dump attaches the partitions' indexes only afterwards.
+  const bool is_usable = index->is_valid() || table.is_partitioned();
+  if (index->unique && is_usable && std::ranges::all_of(index->parts, is_required)) return *index;
   throw SqlError(sqlstate::kWrongObjectType, "index \"{}\" cannot be used as replica identity", name)
       .with_detail("It must be unique and valid, and its columns must be NOT NULL.");
 }

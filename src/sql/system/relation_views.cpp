@@ -1,5 +1,6 @@
 // The views of tables, columns, indexes, constraints and sequences.
 #include "sql/catalog/temporary_schemas.h"
+#include "sql/exec/runtime.h"
 #include "sql/plan/view_text.h"
 #include "sql/system/partition_views.h"
 #include "sql/system/view_builder.h"
@@ -272,8 +273,17 @@ SystemView pg_sequence() {
       .build();
 }
 
+// As in PostgreSQL, without the temporary ones of other sessions.
+std::vector<Relation> readable_sequences(const Catalog& catalog, Environment& environment) {
+  std::vector<Relation> all = relations_of_kind<'S'>(catalog, environment);
+  std::erase_if(all, [&](Relation r) {
+    return is_temporary_schema(catalog, r->schema) && r->schema != environment.session().temporary_schema;
+  });
+  return all;
+}
+
 SystemView pg_sequences() {
-  return ViewBuilder<Relation>(12003, "pg_sequences", relations_of_kind<'S'>)
+  return ViewBuilder<Relation>(12003, "pg_sequences", readable_sequences)
       .column("schemaname", kName, schema_of)
       .column("sequencename", kName, &ListedRelation::name)
       .column("sequenceowner", kName, owner_of)
