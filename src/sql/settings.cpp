@@ -4,6 +4,7 @@
 #include <array>
 #include <charconv>
 #include <cmath>
+#include <map>
 #include <ranges>
 
 #include "sql/error.h"
@@ -381,6 +382,21 @@ void Settings::undo(std::size_t mark) {
   for (; undo_.size() > mark; undo_.pop_back()) entries_[undo_.back().first].values = undo_.back().second;
   if (undo_.empty()) forget_undone_memory();
   derive_effects();
+}
+
+void Settings::roll_back_all_but_custom(std::size_t mark) {
+  std::map<std::size_t, Choice> kept;
+  for (const auto& [index, before] : std::span(undo_).subspan(mark)) {
+    if (index >= kDefinitions.size()) kept.try_emplace(index, entries_[index].values.current);
+  }
+  undo(mark);
+  for (auto& [index, value] : kept) {
+    Values& values = entries_[index].values;
+    if (std::ranges::count(undo_, index, &decltype(undo_)::value_type::first) == 0)
+      undo_.emplace_back(index, values);
+    values.current = std::move(value);
+  }
+  forget_undone_memory();
 }
 
 void Settings::end_override(std::size_t first_mark, std::size_t last_mark) {

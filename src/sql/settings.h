@@ -75,6 +75,9 @@ class Settings {
   void roll_back_to(std::size_t mark) {
     if (undo_.size() > mark) undo(mark);
   }
+  // The same, but the user's own settings keep their values until the transaction ends. That takes no memory
+  // for each change, and so needs that there is no savepoint.
+  void roll_back_all_but_custom(std::size_t mark);
   // Takes back the local values that were set between two marks, as a function's SET clauses are. What a
   // plain SET has changed since then stays.
   void end_override(std::size_t first_mark, std::size_t last_mark);

@@ -235,11 +235,17 @@ void copy_new_tables(const Assignment& assignment, LocalSession& session, const 
   std::atomic<std::size_t> next = 0;
   side_by_side(kCopiers, stop.source(), [&](std::size_t copier) {
     for (std::size_t at = next++; at < tables.size(); at = next++) {
-      if (tables[at].pages > 0) continue;
+      if (tables[at].pages > 0 || tables[at].calls_functions) continue;
       copiers[copier].copy(tables[at]);
       finish(copiers[copier], tables[at]);
     }
   });
+  // One by one, since the triggers of two tables may write the same rows.
+  for (const TableToCopy& table : tables) {
+    if (!table.calls_functions) continue;
+    copiers[0].copy(table);
+    finish(copiers[0], table);
+  }
   for (const TableToCopy& table : tables) {
     if (table.pages == 0) continue;
     side_by_side(kCopiers, stop.source(), [&](std::size_t part) { copiers[part].copy(table, part); });

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/partitions.h"
+#include "sql/exec/shared_session.h"
 
 namespace tideline::changes {
 
@@ -84,7 +85,7 @@ void LocalSession::as_owner_of(const sql::Table& table, const std::function<void
   const sql::Override user(session.user_oid, role);
   const std::size_t settings = session.settings.mark();
   write();
-  session.settings.roll_back_to(settings);  // One owner's search_path must not reach another's code.
+  sql::end_settings_of_owner(session, settings);
 }
 
 bool LocalSession::execute(std::string_view statement, std::span<const sql::BoundParameter> parameters) {

@@ -52,6 +52,27 @@ std::shared_ptr<PGconn> connect(const std::string& conninfo, const std::string& 
   return {PQconnectdbParams(keys.data(), values.data(), 1), PQfinish};
 }
 
+std::string option_of(PGconn* connection, std::string_view name) {
+  const std::unique_ptr<PQconninfoOption, void (*)(PQconninfoOption*)> all(PQconninfo(connection),
+                                                                           PQconninfoFree);
+  for (const PQconninfoOption* option = all.get(); option != nullptr && option->keyword != nullptr;
+       ++option) {
+    if (option->keyword == name && option->val != nullptr) return option->val;
+  }
+  return {};
+}
+
+// Nothing interrupts libpq's lookup of a name, and only its blocking calls give each host a time limit.
+template <class Call>
+auto abandonable(const std::stop_token& stop, Call call) {
+  const Promise<decltype(call())> outcome;
+  start_task("sub-connect", [=](const std::stop_token& /*stop*/) { outcome.keep(call()); }).detach();
+  while (!outcome.wait_until(now() + kStopCheckGap)) {
+    if (stop.stop_requested()) throw sql::terminated();
+  }
+  return outcome.get();
+}
+
 // A publisher only warns of a publication that did not exist when a change was made, and goes on.
 void note_omission(void* omission, const PGresult* notice) {
   if (one_line(PQresultErrorField(notice, PG_DIAG_SQLSTATE)) == sql::sqlstate::kNotInPrerequisiteState)
@@ -72,19 +93,14 @@ void check_conninfo_syntax(const std::string& conninfo) {
 PublisherLink::PublisherLink(const std::string& conninfo, const std::string& application, Kind kind,
                              std::stop_token stop)
     : stop_(std::move(stop)), message_(nullptr, PQfreemem) {
-  // Nothing interrupts libpq's lookup of a name, and only its blocking call gives each host a time limit.
-  const Promise<std::shared_ptr<PGconn>> connected;
-  start_task("sub-connect", [=](const std::stop_token& /*stop*/) {
-    connected.keep(connect(conninfo, application, kind == Kind::kReplication));
-  }).detach();
-  while (!connected.wait_until(now() + kStopCheckGap)) {
-    if (stop_.stop_requested()) throw sql::terminated();
-  }
-  connection_ = connected.get();
+  connection_ =
+      abandonable(stop_, [=] { return connect(conninfo, application, kind == Kind::kReplication); });
   if (PQstatus(connection_.get()) != CONNECTION_OK) {
     throw SqlError(kConnectionFailure, "could not connect to the publisher: {}",
                    one_line(PQerrorMessage(connection_.get())));
   }
+  silence_before_probe_ =
+      1s * std::max(1L, std::strtol(option_of(connection_.get(), "keepalives_idle").c_str(), nullptr, 10));
   PQsetNoticeReceiver(connection_.get(), note_omission, omission_.get());
   // Values must come exactly and in forms that are read here. Without row_security, a policy that would hide
   // rows is an error.
@@ -112,8 +128,31 @@ void PublisherLink::exchange(Duration patience) {
   if (stop_.stop_requested()) throw sql::terminated();
   const int unsent = PQflush(connection_.get());
   if (unsent < 0) throw broken();
-  if (patience > Duration()) await_foreign_socket(PQsocket(connection_.get()), unsent > 0, patience);
+  const bool is_silent =
+      patience > Duration() && !await_foreign_socket(PQsocket(connection_.get()), unsent > 0, patience);
+  silence_ = is_silent ? silence_ + patience : Duration();
+  if (!streams_ && silence_ >= silence_before_probe_) require_alive();
   if (PQconsumeInput(connection_.get()) == 0) throw broken();
+}
+
+// A lock or a filter may keep a sound publisher silent for hours, and a paused one's kernel answers TCP's
+// probes. A new connection tells them apart. Even a refusal is a sign of life.
+void PublisherLink::require_alive() {
+  constexpr int kProbes = 3;
+  PGconn* own = connection_.get();
+  const std::array<std::string, 6> settings{PQhost(own), PQhostaddr(own), PQport(own),
+                                            PQuser(own), PQdb(own),       option_of(own, "connect_timeout")};
+  const auto answers = [settings] {
+    const std::array<const char*, 7> keys{"host", "hostaddr", "port", "user", "dbname", "connect_timeout"};
+    std::array<const char*, 7> values{};
+    std::ranges::transform(settings, values.begin(), &std::string::c_str);
+    return PQpingParams(keys.data(), values.data(), 0) != PQPING_NO_RESPONSE;
+  };
+  silence_ = {};
+  for (int probe = 0; probe < kProbes; ++probe) {
+    if (abandonable(stop_, answers) || await_foreign_socket(PQsocket(own), false, {})) return;
+  }
+  throw SqlError(kConnectionFailure, "the publisher has stopped answering");
 }
 
 PublisherLink::Answer PublisherLink::next_answer() {
@@ -154,7 +193,8 @@ std::vector<std::string> PublisherLink::query_row(const std::string& text, int c
 void PublisherLink::start_copy(const std::string& text) {
   if (PQsendQuery(connection_.get(), text.c_str()) == 0) throw broken();
   const ExecStatusType status = PQresultStatus(next_answer().get());
-  if (status != PGRES_COPY_OUT && status != PGRES_COPY_BOTH)
+  streams_ = status == PGRES_COPY_BOTH;
+  if (status != PGRES_COPY_OUT && !streams_)
     throw SqlError(sql::sqlstate::kProtocolViolation, "the publisher did not start to send");
 }
 

@@ -50,12 +50,16 @@ class PublisherLink {
 
   [[nodiscard]] sql::SqlError broken() const;
   void exchange(Duration patience);
+  void require_alive();
   [[nodiscard]] Answer next_answer();  // Null after the last.
 
   std::stop_token stop_;
   // What the publisher has said of changes that it leaves out. libpq keeps its address.
   std::unique_ptr<std::string> omission_ = std::make_unique<std::string>();
   std::shared_ptr<pg_conn> connection_;
+  bool streams_ = false;  // A stream's reader judges silence itself.
+  Duration silence_{};
+  Duration silence_before_probe_{};
   std::unique_ptr<char, void (*)(void*)> message_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "changes/subscriber/publisher_catalog.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/publications.h"
 #include "sql/types/text.h"
 
@@ -49,6 +50,42 @@ std::vector<std::size_t> own_identity(const incoming::Relation& remote, const sq
     own.push_back(*found);
   }
   return own;
+}
+
+// Empty unless all its leaves have the same one.
+std::vector<std::size_t> identity_of_leaves(const incoming::Relation& remote, const sql::Catalog& catalog,
+                                            const sql::Table& table) {
+  std::set<std::vector<std::size_t>> keys;
+  for (const sql::Table* part : sql::tree_of(catalog, table)) {
+    if (!part->is_partitioned()) keys.insert(own_identity(remote, *part));
+  }
+  return keys.size() == 1 ? *keys.begin() : std::vector<std::size_t>();
+}
+
+bool has_old_values_beyond(const RowChange& change, const std::vector<std::size_t>& key) {
+  for (std::size_t at = 0; at < change.before.size(); ++at) {
+    if (change.before[at].kind != Field::kNull && std::ranges::count(key, at) == 0) return true;
+  }
+  return false;
+}
+
+bool has_truncate_triggers(const sql::Catalog& catalog, const sql::Table& table) {
+  const auto fires = [](const sql::Trigger& each) {
+    return each.fires_on(sql::Trigger::kBefore | sql::Trigger::kTruncate, true) ||
+           each.fires_on(sql::Trigger::kAfter | sql::Trigger::kTruncate, true);
+  };
+  return std::ranges::any_of(sql::tree_of(catalog, table), [&](const sql::Table* part) {
+    return std::ranges::any_of(part->triggers, fires);
+  });
+}
+
+// A cast that rounds a value as the column did when it took it.
+std::string rounding_of(const sql::Table& table, const std::string& name) {
+  const auto column = table.find_column(name);
+  if (!column || table.columns[*column].type.modifier < 0) return {};
+  const std::string type = sql::type_name(table.columns[*column].type);
+  // A cast would cut a string that the column refuses.
+  return type.starts_with("char") || type.starts_with("bit") ? "" : "::" + type;
 }
 
 // A missing column is for the statement to report.
@@ -101,7 +138,9 @@ void RowApplier::resolve(Target& target) {
   }
   target.key = own_identity(target.remote, *target.table);
   target.spelled.clear();
+  target.leaf_key.clear();
   if (target.key.empty()) {
+    target.leaf_key = identity_of_leaves(target.remote, *target.catalog, *target.table);
     target.key = sent_identity(target.remote);
     for (const std::size_t at : target.key) {
       if (!has_one_spelling(representation_of(*target.table, target.remote.columns[at])))
@@ -138,7 +177,7 @@ void RowApplier::lay_out(const Target& target, const RowChange& change, Match ma
   }
   if (change.action == RowChange::kInsert) return;
   form_ += static_cast<char>(match);
-  for (const std::size_t at : target.key) {
+  for (const std::size_t at : target.key_for(match)) {
     const Field& field = change.identity()[at];
     form_ += static_cast<char>(field.kind);
     if (field.kind != Field::kNull) add(field);
@@ -148,7 +187,7 @@ void RowApplier::lay_out(const Target& target, const RowChange& change, Match ma
 std::string RowApplier::condition_for(const Target& target, const RowChange& change, Match match,
                                       std::size_t parameters_before) {
   std::vector<std::string> tests;
-  for (const std::size_t at : target.key) {
+  for (const std::size_t at : target.key_for(match)) {
     const Field::Kind kind = change.identity()[at].kind;
     if (kind == Field::kUnchanged) break;
     const std::string column = quoted_list({&target.remote.columns[at], 1});
@@ -159,11 +198,13 @@ std::string RowApplier::condition_for(const Target& target, const RowChange& cha
       tests.push_back(is_row ? fmt::format("num_nulls({}) = 1", column) : column + " IS NULL");
       continue;
     }
-    tests.push_back(fmt::format("{} = ${}", column, ++parameters_before));
+    const std::string value =
+        fmt::format("${}{}", ++parameters_before, rounding_of(*target.table, target.remote.columns[at]));
+    tests.push_back(fmt::format("{} = {}", column, value));
     if (match == Match::kIdentical && target.spelled.contains(at))
-      tests.back() += fmt::format(" AND concat({}) = concat(${})", column, parameters_before);
+      tests.back() += fmt::format(" AND concat({}) = concat({})", column, value);
   }
-  if (tests.empty() || tests.size() < target.key.size()) {
+  if (tests.empty() || tests.size() < target.key_for(match).size()) {
     throw SqlError(sql::sqlstate::kNotInPrerequisiteState,
                    "the publisher did not say which row of table {} it changed", name_of(target.remote));
   }
@@ -221,27 +262,33 @@ void RowApplier::apply(const RowChange& change, Lsn commit) {
     throw SqlError(sql::sqlstate::kProtocolViolation,
                    "the publisher sent a row with a wrong number of columns");
   session_.as_owner_of(*target.table, [&] {
-    // None is identical if a column has another scale here.
     if (!target.spelled.empty() && write(target, change, Match::kIdentical)) return;
-    if (!write(target, change, Match::kEqual)) throw missing_row(target, change);
+    if (write(target, change, Match::kEqual)) return;
+    // Under a parent's name, the publisher announces the parent's identity but sends the partition's.
+    if (target.leaf_key.empty() || has_old_values_beyond(change, target.leaf_key))
+      throw missing_row(target, change);
+    require_unambiguous(target, change);
+    if (!write(target, change, Match::kLeafKey)) throw missing_row(target, change);
   });
 }
 
 bool RowApplier::write(Target& target, const RowChange& change, Match match) {
   lay_out(target, change, match);
   const std::string& statement = prepare(target, [&] { return statement_for(target, change, match); });
-  if (session_.execute(statement, parameters_) || change.action == RowChange::kInsert) return true;
-  // A trigger may have called the change off.
-  return has_replica_triggers(*target.catalog, *target.table) && has_row(target, change, match);
+  return session_.execute(statement, parameters_) || change.action == RowChange::kInsert;
 }
 
-bool RowApplier::has_row(Target& target, const RowChange& change, Match match) {
-  lay_out(target, {.action = RowChange::kDelete, .before = change.identity()}, match);
+void RowApplier::require_unambiguous(Target& target, const RowChange& change) {
+  lay_out(target, {.action = RowChange::kDelete, .before = change.identity()}, Match::kLeafKey);
   form_[0] = 'S';
   const auto text = [&] {
-    return "SELECT 1 FROM " + name_of(target.remote) + condition_for(target, change, match, 0);
+    return "SELECT 1 FROM " + name_of(target.remote) + condition_for(target, change, Match::kLeafKey, 0) +
+           " OFFSET 1";
   };
-  return session_.execute(prepare(target, text), parameters_);
+  if (!session_.execute(prepare(target, text), parameters_)) return;
+  throw SqlError(sql::sqlstate::kNotInPrerequisiteState,
+                 "several partitions of table {} have the key of a changed row", name_of(target.remote))
+      .with_hint("Give the publisher's partitions REPLICA IDENTITY FULL.");
 }
 
 SqlError RowApplier::missing_row(const Target& target, const RowChange& change) {
@@ -268,7 +315,7 @@ void RowApplier::apply(const incoming::Truncation& truncation, Lsn commit) {
     if (commit < target.wanted_from) continue;
     names.push_back(name_of(target.remote));
     catalogs.push_back(target.catalog);
-    if (!has_replica_triggers(*target.catalog, *target.table)) continue;
+    if (!has_truncate_triggers(*target.catalog, *target.table)) continue;
     with_triggers = target.table;
     owners.insert(target.table->owner);
   }

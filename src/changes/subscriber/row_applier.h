@@ -22,16 +22,21 @@ class RowApplier {
   void apply(const incoming::Truncation& truncation, Lsn commit);
 
  private:
-  enum class Match : char { kIdentical = 'i', kEqual = 'e' };
+  enum class Match : char { kIdentical = 'i', kEqual = 'e', kLeafKey = 'l' };
 
   struct Target {
+    [[nodiscard]] const std::vector<std::size_t>& key_for(Match match) const {
+      return match == Match::kLeafKey ? leaf_key : key;
+    }
+
     incoming::Relation remote;
     // The rest is as of this catalog.
     sql::CatalogPtr catalog;
     const sql::Table* table = nullptr;
     Lsn wanted_from;
-    std::vector<std::size_t> key;   // The remote columns by which a row is found.
-    std::set<std::size_t> spelled;  // Those in which two rows may be equal yet differ, as 1.0 and 1.00.
+    std::vector<std::size_t> key;       // The remote columns by which a row is found.
+    std::vector<std::size_t> leaf_key;  // That of its partitions, if only they have one.
+    std::set<std::size_t> spelled;      // Those in which two rows may be equal yet differ, as 1.0 and 1.00.
     std::map<std::string, std::string> statements;  // Their names, by form.
   };
 
@@ -44,7 +49,7 @@ class RowApplier {
   const std::string& prepare(Target& target, const std::function<std::string()>& text);
   // False if there is no such row.
   [[nodiscard]] bool write(Target& target, const incoming::RowChange& change, Match match);
-  [[nodiscard]] bool has_row(Target& target, const incoming::RowChange& change, Match match);
+  void require_unambiguous(Target& target, const incoming::RowChange& change);
   [[nodiscard]] static std::string statement_for(const Target& target, const incoming::RowChange& change,
                                                  Match match);
   [[nodiscard]] static std::string condition_for(const Target& target, const incoming::RowChange& change,

@@ -17,6 +17,12 @@ void add_with_partitions(SchemaChange& change, Oid table, std::vector<Oid>& empt
   }
 }
 
+bool empties_all_leaves(const Catalog& catalog, const Table& table, const std::vector<Oid>& emptied) {
+  return std::ranges::all_of(tree_of(catalog, table), [&](const Table* each) {
+    return each->is_partitioned() || std::ranges::count(emptied, each->oid) > 0;
+  });
+}
+
 void add_children(SchemaChange& change, const Table& table, bool cascade, std::vector<Oid>& emptied) {
   std::vector<Oid> children;
   for (const Table* referenced : lineage_of(change.catalog(), table))
@@ -24,6 +30,9 @@ void add_children(SchemaChange& change, const Table& table, bool cascade, std::v
   for (const Oid oid : children) {
     if (std::ranges::count(emptied, oid) > 0) continue;
     const Table& child = *change.catalog().find_table(oid);
+    // A publisher names only the partitions.
+    if (change.runtime.is_replica() && !cascade && empties_all_leaves(change.catalog(), child, emptied))
+      continue;
     if (!cascade) {
       throw SqlError(sqlstate::kFeatureNotSupported,
                      "cannot truncate a table referenced in a foreign key constraint")

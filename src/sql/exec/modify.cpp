@@ -27,6 +27,7 @@ class TargetOperator : public Operator {
       if (!input().next()) return false;
       follow_input();
       if (act_on_newest(target_.scan != nullptr ? target_.scan->row() : read_input_row())) return true;
+      if (runtime().is_applying_row() && execution().rows_written > 0) return false;
     }
   }
 

@@ -5,10 +5,20 @@
 
 namespace tideline::sql {
 
-inline void require_own_session(Runtime& runtime, std::string_view action) {
-  if (!runtime.is_replica()) return;
+[[nodiscard]] inline bool acts_as_superuser(Runtime& runtime) {
   const StoredRole* user = runtime.latest_catalog()->find_role(runtime.user_oid);
-  if (user != nullptr && user->superuser) return;
+  return user != nullptr && user->superuser;
+}
+
+// After one owner's code. Only a superuser's custom settings stay, for the rest of the transaction.
+inline void end_settings_of_owner(Runtime& runtime, std::size_t mark) {
+  if (runtime.settings.mark() <= mark) return;
+  if (!acts_as_superuser(runtime)) return runtime.settings.roll_back_to(mark);
+  if (runtime.trigger_depth == 0) runtime.settings.roll_back_all_but_custom(mark);
+}
+
+inline void require_own_session(Runtime& runtime, std::string_view action) {
+  if (!runtime.is_replica() || acts_as_superuser(runtime)) return;
   throw SqlError(sqlstate::kInsufficientPrivilege, "cannot {} within security-restricted operation", action);
 }
 

@@ -145,7 +145,10 @@ txn::Outcome TableWriter::lock_and_fire(Trigger::Flags operation, txn::Row& stor
   const txn::Outcome outcome = must(transaction().lock(execution_.snapshot, table_.tree, stored,
                                                        updates ? update_lock_ : txn::RowLock::kUpdate));
   if (outcome != txn::Outcome::kDone) return outcome;
-  return triggers_->before_row(operation, before, after) ? outcome : txn::Outcome::kGone;
+  if (triggers_->before_row(operation, before, after)) return outcome;
+  // A publisher's change has found its row, and must not go on to an equal one.
+  if (execution_.runtime().is_applying_row()) execution_.rows_written = 1;
+  return txn::Outcome::kGone;
 }
 
 // Only the row's own triggers can have changed it since it was locked for them.

@@ -109,7 +109,7 @@ txn::Outcome TargetWriters::move_row(txn::Row& stored, const Value* before, Valu
   const bool admitted = current_->writer.admit(after);
   if (admitted) current_->writer.insert(after);
   source.report_arrival(before, admitted ? after : nullptr);
-  return admitted ? outcome : txn::Outcome::kGone;
+  return admitted || execution_.runtime().is_applying_row() ? outcome : txn::Outcome::kGone;
 }
 
 void TargetWriters::release_buffers() noexcept {

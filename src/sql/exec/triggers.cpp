@@ -1,6 +1,7 @@
 #include "sql/exec/triggers.h"
 
 #include "sql/catalog/triggers.h"
+#include "sql/exec/shared_session.h"
 #include "sql/routine/calls.h"
 
 namespace tideline::sql {
@@ -182,7 +183,7 @@ void fire_queued_trigger(Runtime& runtime, const QueuedEvent& event) {
   const auto [before, after] = rows_of(operation, values.data(), std::span(values).last(width).data());
   const std::size_t settings = runtime.settings.mark();
   call(runtime, table, *trigger, operation, arena, before, after);
-  if (runtime.is_replica()) runtime.settings.roll_back_to(settings);  // See shared_session.h.
+  if (runtime.is_replica()) end_settings_of_owner(runtime, settings);
 }
 
 void fire_truncate_triggers(Runtime& runtime, std::span<const Oid> tables, Trigger::Flags timing) {
