@@ -92,11 +92,12 @@ class ChangeDecoder::State {
 
   void commit(const Record& record, const MessageSink& sink) {
     const CommitPayload payload = sql::must(CommitPayload::decode(record.payload));
-    if (record.end > options_.confirmed && record.end <= watched_until_ && wrote_rows(payload.summary))
-      on_watched_();
+    // Begin and Commit announce the record's start, so a consumer that is past that has the commit.
+    const bool is_new = record.start >= options_.confirmed;
+    if (is_new && record.end <= watched_until_ && wrote_rows(payload.summary)) on_watched_();
     const auto entry = open_.find(txn::TransactionId{payload.transaction});
     if (entry == open_.end()) return;
-    if (record.end > options_.confirmed && !options_.publications.empty()) {
+    if (is_new && !options_.publications.empty()) {
       if (!entry->second.is_whole()) {
         throw sql::SqlError(sql::sqlstate::kDataCorrupted,
                             "the commit at {} has changes before {}, where decoding began", record.end,

@@ -34,6 +34,7 @@ PublishedRelation::PublishedRelation(sql::TableDescription description, const sq
   if (outlet_.levels_up > 0) actions_ &= action::kAll - action::kTruncate;
 
   bool is_first = true;
+  sql::Actions filtered = 0;
   for (const sql::Publication& publication : description_.publications) {
     if (!is_wanted(publication) || levels_up(publication) < outlet_.levels_up) continue;
     const sql::Membership& share = *publication.listing_of(table_);
@@ -45,10 +46,13 @@ PublishedRelation::PublishedRelation(sql::TableDescription description, const sq
     }
     if (share.filter) {
       filters_.emplace_back(publication.actions, share.filter.folded);
+      filtered |= publication.actions;
     } else {
       unfiltered_ |= publication.actions;
     }
   }
+  // An action that only a lower publication has is sent whole: only the topmost ones' filters count.
+  unfiltered_ |= action::kAll - filtered;
 }
 
 std::vector<Bytes> PublishedRelation::introduction() const {

@@ -9,6 +9,7 @@ namespace {
 using Kind = SlotRequest::Kind;
 
 constexpr Duration kSweepGap = 1s;
+constexpr Duration kArchiveLookGap = 10s;
 
 }  // namespace
 
@@ -36,16 +37,39 @@ SlotKeeper::SlotKeeper(txn::Database& database, Tenure tenure, const std::vector
 }
 
 Result<Slot> SlotKeeper::answer(const SlotRequest& request, Instant deadline, const std::stop_token& stop) {
+  if (request.kind == Kind::kCreate) TRY(await_spared(deadline, stop));
   MutexLock turn(turn_);
   Result<Slot> outcome = decide(request);
   turn.unlock();
   TRY(await_saved(deadline, stop));
-  while (request.kind == Kind::kCreate && outcome && outcome->restart < spared_from_.load()) {
-    if (now() > deadline || !sleep_for(10ms, stop))
-      return fail(ErrorCode::kTimeout, "the repository has not been told to keep the log for the new slot");
-  }
   TRY(tenure_.confirm_role(deadline, stop));
   return outcome;
+}
+
+// A slot begins only afterwards, so no expiry that missed the news can take its log.
+Result<> SlotKeeper::await_spared(Instant deadline, const std::stop_token& stop) {
+  MutexLock lock(mutex_);
+  if (!creating_) next_restart_ = std::max(next_restart_, database_.start_of_open_notes());
+  while (next_restart_ < spared_from_.load()) {
+    lock.unlock();
+    if (now() > deadline || !sleep_for(10ms, stop))
+      return fail(ErrorCode::kTimeout, "the repository has not been told to keep the log for the new slot");
+    lock.lock();
+  }
+  return {};
+}
+
+Result<> SlotKeeper::keep_as_lost(const std::string& name) {
+  const MutexLock turn(turn_);
+  const Lsn start = database_.cache().log().history().entries().back().start;
+  Slot slot = find(name).value_or(Slot{.name = name,
+                                       .shard_id = tenure_.shard_id,
+                                       .timeline = tenure_.timeline,
+                                       .restart = start,
+                                       .confirmed = start});
+  slot.holder = {};
+  slot.loss = sql::SlotLoss::kHistoryChanged;
+  return store(slot);
 }
 
 Result<Slot> SlotKeeper::decide(const SlotRequest& request) {
@@ -78,11 +102,9 @@ Result<Slot> SlotKeeper::decide(const SlotRequest& request) {
     slot.restart = std::max(slot.restart, asked.restart);
     slot.confirmed = std::max(slot.confirmed, asked.confirmed);
   }
-  const Result<> stored = store(slot);
-  // A full disk stops no stream. Its progress is stored later.
-  if (!stored && (!renews || stored.error().code != ErrorCode::kDiskFull)) return fail(stored.error());
+  TRY(store(slot));  // A stream whose progress cannot be stored pauses, as its lease runs out.
   heard_[slot.name] = now();
-  return stored ? slot : *found;
+  return slot;
 }
 
 Result<Slot> SlotKeeper::create(Slot wanted) {
@@ -118,9 +140,10 @@ Result<> SlotKeeper::store(const Slot& slot) {
   if (before == slot) return {};
   txn::Transaction transaction(database_);
   transaction.begin();
-  TRY(put_slot(transaction, slot));
+  if (before || slot.lost()) transaction.mark_as_vital();
+  TRY(before ? put_slot(transaction, slot) : add_slot(transaction, slot));
   const Lsn commit = TRY(transaction.commit());
-  if (slot.lost() && before && !before->lost())
+  if (slot.lost() && !(before && before->lost()))
     report_warning("slot.lost", "replication slot {} is lost, since {}", slot.name, slot.why_lost());
   const MutexLock lock(mutex_);
   slots_[slot.name] = slot;
@@ -132,6 +155,7 @@ Result<> SlotKeeper::store(const Slot& slot) {
 Result<> SlotKeeper::erase(const std::string& name) {
   txn::Transaction transaction(database_);
   transaction.begin();
+  transaction.mark_as_vital();
   TRY(erase_slot(transaction, name));
   const Lsn commit = TRY(transaction.commit());
   heard_.erase(name);
@@ -153,7 +177,8 @@ Slot SlotKeeper::judged(Slot slot) const {
   if (slot.lost()) return slot;
   if (slot.shard_id != tenure_.shard_id || slot.timeline.number < tenure_.lossy_timeline) {
     slot.loss = sql::SlotLoss::kHistoryChanged;
-  } else if (database_.cache().log().saved().get().bytes_since(slot.restart) > tenure_.log_limit) {
+  } else if (database_.cache().log().saved().get().bytes_since(slot.restart) > tenure_.log_limit ||
+             (!slot.holder && slot.restart < gone_before_.load())) {
     slot.loss = sql::SlotLoss::kTooFarBehind;
   }
   return slot;
@@ -217,6 +242,20 @@ void SlotKeeper::start_sweeping() {
       (void)await_saved(now() + kSweepGap, stop);
     }
   });
+  log_watcher_ = start_task("slot-log", [this](const std::stop_token& stop) {
+    while (tenure_.find_archive_start && sleep_for(kArchiveLookGap, stop)) look_for_log(stop);
+  });
+}
+
+// A hole in the archive condemns no slot, since it may yet be mended.
+void SlotKeeper::look_for_log(const std::stop_token& stop) {
+  const Log& log = database_.cache().log();
+  MutexLock lock(mutex_);
+  const Lsn oldest = present_need();
+  lock.unlock();
+  if (oldest >= log.start()) return;
+  if (const Result<Lsn> start = tenure_.find_archive_start(log.history(), oldest, stop))
+    gone_before_ = std::min(*start, log.start());
 }
 
 // What cannot be written now is found again by the next sweep.

@@ -16,6 +16,9 @@ inline constexpr Duration kLeaseTime = 5s;
 // After this long it has given up, and its temporary slot goes.
 inline constexpr Duration kAbandonedAfter = 30s;
 
+// The repository has never had, or has expired, this history's log from `needed` up to that position.
+using FindArchiveStart = std::function<Result<Lsn>(const History&, Lsn needed, const std::stop_token&)>;
+
 struct SlotRequest {
   // The progress in a kRenewIdle is shown, but not stored.
   enum class Kind : std::uint8_t { kCreate, kTake, kRenew, kRenewIdle, kRelease, kDrop };
@@ -37,6 +40,7 @@ class SlotKeeper {
     std::uint64_t log_limit = UINT64_MAX;
     std::function<Result<>(txn::Transaction&)> require_upgraded_shard;
     std::function<Result<>(Instant deadline, const std::stop_token&)> confirm_role;
+    FindArchiveStart find_archive_start;  // Optional.
   };
 
   static Result<std::unique_ptr<SlotKeeper>> open(txn::Database& database, Tenure tenure);
@@ -47,13 +51,16 @@ class SlotKeeper {
   [[nodiscard]] Result<Slot> answer(const SlotRequest& request, Instant deadline,
                                     const std::stop_token& stop);
 
+  // For one whose creation was given up. Its consumer may hold commits that the shard has not.
+  [[nodiscard]] Result<> keep_as_lost(const std::string& name);
+
   // The rest never wait for a disk.
   [[nodiscard]] std::vector<Slot> slots() const { return with_idle_progress(stored_slots()); }
   [[nodiscard]] std::vector<Slot> with_idle_progress(std::vector<Slot> slots) const;
   // The oldest log that a slot needs, here or after a failover, or that a later one will. Lsn::max() if there
   // has been neither a slot nor a published change in this tenure.
   [[nodiscard]] Lsn need();
-  // Expiry has been told of this need(). A creation is answered only once that covers its slot.
+  // Expiry has been told of this need(). A slot is created only once that covers it.
   void note_spared(Lsn need) { spared_from_ = need; }
 
  private:
@@ -70,6 +77,8 @@ class SlotKeeper {
   [[nodiscard]] Result<> await_saved(Instant deadline, const std::stop_token& stop);
   void start_sweeping() REQUIRES(turn_);
   void sweep();
+  void look_for_log(const std::stop_token& stop);
+  [[nodiscard]] Result<> await_spared(Instant deadline, const std::stop_token& stop);
 
   txn::Database& database_;
   const Tenure tenure_;
@@ -86,8 +95,10 @@ class SlotKeeper {
   bool creating_ GUARDED_BY(mutex_) = false;  // That stands still meanwhile.
   std::map<std::string, Lsn> idle_progress_ GUARDED_BY(mutex_);
   std::atomic<Lsn> spared_from_ = Lsn::max();
+  std::atomic<Lsn> gone_before_;  // Neither this node nor the repository has older log.
 
-  Task sweeper_;  // Once there is a slot.
+  Task sweeper_;  // These two run once there is a slot.
+  Task log_watcher_;
 };
 
 }  // namespace tideline::changes

@@ -60,6 +60,10 @@ void check_slot_name(std::string_view name) {
 void require_untouched_snapshot(const Runtime& session, std::string_view what) {
   if (!session.mode.repeatable())
     throw SqlError(sqlstate::kFeatureNotSupported, "{} needs a REPEATABLE READ transaction", what);
+  if (session.reads_past()) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "{} cannot be used while reading the past", what)
+        .with_hint("RESET tideline.as_of first.");
+  }
   if (session.mode.has_queried || session.mode.in_savepoint)
     throw SqlError(sqlstate::kActiveTransaction, "{} must be called before any query or savepoint", what);
 }
@@ -69,6 +73,7 @@ void require_untouched_snapshot(const Runtime& session, std::string_view what) {
 Result<> SlotService::lead(SlotKeeper::Tenure tenure) {
   led_timeline_ = tenure.timeline.number;
   tenure.log_limit = links_.log_limit;
+  tenure.find_archive_start = links_.find_archive_start;
   owned_keeper_ = TRY(SlotKeeper::open(database_, std::move(tenure)));
   keeper_ = owned_keeper_.get();
   return {};
@@ -175,6 +180,16 @@ void SlotService::await_replay(Runtime& session, Lsn position) const {
                    reached)
         .with_hint("If the shard was rolled back or restored, copy the tables anew. Otherwise try again.");
   }
+}
+
+void SlotService::admit(Runtime& session) {
+  if (keeper_ != nullptr) return;
+  // No slot has the empty name.
+  const Result<Slot> answer = ask({.kind = Kind::kRelease}, now() + kLeaseTime, session.killed());
+  if (answer || answer.error().code == ErrorCode::kNotFound) return;
+  throw SqlError(sqlstate::kCannotConnectNow,
+                 "node {} serves no replication slot, since no primary answers: {}", links_.node,
+                 answer.error().message);
 }
 
 void SlotService::run_command(Runtime& session, std::string_view text, bool in_block) {

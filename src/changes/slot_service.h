@@ -13,7 +13,8 @@ struct SlotLinks {
   std::uint64_t log_limit = UINT64_MAX;
   // Calls SlotService::answer() there.
   std::function<Result<Bytes>(ByteView request, Instant deadline, const std::stop_token&)> ask_primary;
-  OpenArchive open_archive;  // Empty without a repository.
+  OpenArchive open_archive;  // These two are empty without a repository.
+  FindArchiveStart find_archive_start;
 };
 
 // Outlives the sessions. Thread-safe.
@@ -29,6 +30,7 @@ class SlotService final : public sql::ReplicationSlots {
   // Fails every wait for the primary or for a standby, now and later.
   void interrupt() { interrupted_.request_stop(); }
 
+  void admit(sql::Runtime& session) override;
   [[nodiscard]] bool is_command(std::string_view text) const override { return is_replication_command(text); }
   void run_command(sql::Runtime& session, std::string_view text, bool in_block) override;
   void begin_request(sql::Runtime& session) override;

@@ -1,7 +1,10 @@
 #include "changes/slot_table.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "sql/catalog/slot_tree.h"
+#include "txn/summary.h"
 
 namespace tideline::changes {
 namespace {
@@ -63,6 +66,41 @@ Result<> put_slot(txn::Transaction& transaction, const Slot& slot) {
   transaction.mark_as_unlisted();
   if (TRY(transaction.update(snapshot, tree, existing, value)) == txn::Outcome::kDone) return {};
   return fail(ErrorCode::kConflict, "replication slot \"{}\" was changed concurrently", slot.name);
+}
+
+// The anchor is rewritten only so that the commit's summary shows what the other write is.
+Result<> add_slot(txn::Transaction& transaction, const Slot& slot) {
+  TRY(put_slot(transaction, slot));
+  if (slot.temporary) return {};
+  const txn::Snapshot snapshot = TRY(transaction.latest_snapshot());
+  txn::Row anchor;
+  if (TRY(transaction.get(snapshot, sql::kSlotAnchorTree, sql::kSlotAnchorKey, anchor))) {
+    const Bytes value(anchor.value);
+    if (TRY(transaction.update(snapshot, sql::kSlotAnchorTree, anchor, value)) == txn::Outcome::kDone)
+      return {};
+  }
+  return fail(ErrorCode::kConflict, "the replication slots were changed concurrently");
+}
+
+Result<> CreatedSlots::add(const Record& record) {
+  if (record.kind != RecordKind::kCommit) return {};
+  const auto summary = TRY(txn::CommitSummary::decode(TRY(CommitPayload::decode(record.payload)).summary));
+  const bool creates = std::ranges::any_of(summary.writes, [](const txn::CommitSummary::Write& write) {
+    return write.tree_serial == serial_of(sql::kSlotAnchorTree) &&
+           write.operation == txn::Operation::kUpdate && write.key == sql::kSlotAnchorKey;
+  });
+  for (const auto& [tree, operation, key] : summary.writes) {
+    if (operation == txn::Operation::kErase) rows_.erase({key, tree});
+    if (creates && operation == txn::Operation::kInsert && !txn::is_catalog_tree(make_tree_id(tree, 0)))
+      rows_.emplace(key, tree);
+  }
+  return {};
+}
+
+std::set<std::string> CreatedSlots::names() const {
+  std::set<std::string> all;
+  for (const auto& [name, tree] : rows_) all.insert(name);
+  return all;
 }
 
 Result<> erase_slot(txn::Transaction& transaction, std::string_view name) {

@@ -2,6 +2,9 @@
 // commit to the catalog has every statement planned again.
 #pragma once
 
+#include <set>
+
+#include "log/record.h"
 #include "sql/replication_slots.h"
 #include "txn/transaction.h"
 
@@ -17,5 +20,18 @@ using Slot = sql::ReplicationSlot;
 // One writer at a time.
 [[nodiscard]] Result<> put_slot(txn::Transaction& transaction, const Slot& slot);
 [[nodiscard]] Result<> erase_slot(txn::Transaction& transaction, std::string_view name);
+// put_slot() for a new one, in a transaction of its own.
+[[nodiscard]] Result<> add_slot(txn::Transaction& transaction, const Slot& slot);
+
+// The lasting slots that a stretch of log created, and did not drop again.
+class CreatedSlots {
+ public:
+  // Takes every record in log order.
+  [[nodiscard]] Result<> add(const Record& record);
+  [[nodiscard]] std::set<std::string> names() const;
+
+ private:
+  std::set<std::pair<std::string, std::uint32_t>> rows_;  // Each with the serial of its tree.
+};
 
 }  // namespace tideline::changes

@@ -37,7 +37,12 @@ class StreamSender {
                   .binary = command.binary,
                   .messages = command.messages,
                   .restart = lease.slot().restart,
-                  .confirmed = sent_}) {}
+                  .confirmed = sent_}) {
+    client_.copy_both_listen(std::bind_front(&StreamSender::hear_while_blocked, this));
+  }
+  StreamSender(const StreamSender&) = delete;
+  StreamSender& operator=(const StreamSender&) = delete;
+  ~StreamSender() { client_.copy_both_listen(nullptr); }
 
   void run() try {
     must(client_.copy_both_start(timeout_));
@@ -101,6 +106,7 @@ class StreamSender {
   void send_keepalive(bool asks_for_reply) {
     message_.clear();
     put_fields(message_, 'k', sent_.offset(), clock_, static_cast<char>(asks_for_reply));
+    owes_reply_ = false;
     must(client_.copy_out_data(message_));
     announced_ = sent_;
     announced_at_ = now();
@@ -123,6 +129,13 @@ class StreamSender {
       if (!feedback) throw CopyEnded();
       hear(*feedback);
     }
+  }
+
+  bool hear_while_blocked(ByteView feedback) try {
+    hear(feedback);
+    return true;
+  } catch (const SqlError&) {
+    return false;
   }
 
   // A client may confirm and hang up while it is being sent more.
@@ -149,7 +162,7 @@ class StreamSender {
     if (asked_at_ && now() > *asked_at_ + timeout_ / 2)
       throw SqlError(sql::sqlstate::kAdminShutdown, "terminating connection due to wal_sender_timeout");
     const bool asks = !asked_at_ && timeout_ != Duration() && now() > heard_at_ + timeout_ / 2;
-    if (asks || now() > announced_at_ + (sent_ > announced_ ? 1s : kLongestKeepaliveGap))
+    if (asks || owes_reply_ || now() > announced_at_ + (sent_ > announced_ ? 1s : kLongestKeepaliveGap))
       send_keepalive(asks);
     must(client_.copy_both_flush());
     if (asks) asked_at_ = now();
@@ -173,7 +186,7 @@ class StreamSender {
       lease_.advance(decoder_.restart_for(confirmed), confirmed, last_commit_ > confirmed_);
       confirmed_ = confirmed;
     }
-    if (wants_reply) send_keepalive(false);
+    owes_reply_ = owes_reply_ || wants_reply;
   }
 
   sql::Runtime& session_;
@@ -186,8 +199,9 @@ class StreamSender {
   Lsn sent_;  // The client has been sent, or did not want, every commit up to here.
   ChangeDecoder decoder_;
 
-  Lsn last_commit_;
-  Lsn received_;
+  Lsn last_commit_ = sent_;  // A position that the client names may be past commits of an earlier connection.
+  Lsn received_ = sent_;
+  bool owes_reply_ = false;
   Lsn timeline_start_;
   Instant timeline_met_at_;
   Lsn announced_;

@@ -177,7 +177,7 @@ Result<> roll_back_stopped(const RollbackFlags& flags) {
   TRY(ask(flags, before, target));
 
   TRY(keep_shard_settings(*repository, config.data_dir));
-  TRY(leave_given_numbers(config.data_dir, timeline, given_up.numbers));
+  TRY(leave_given_numbers(config.data_dir, timeline, given_up));
   TRY(write_discarded(config.data_dir, given_up.discarded));
   const History history = TRY(start_timeline(*control, config, timeline));
   TRY(fault_point("rollback.before_record"));

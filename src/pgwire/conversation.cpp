@@ -274,10 +274,35 @@ Result<> Conversation::flush() {
   owed_ = false;
   link_.set_activity(Activity::kSending);
   // Link::cut_off() may have seen an earlier activity, and left writes open.
-  const Instant deadline = std::min(link_.closing() == Closing::kNow ? now() + 1s : kNever, stall_deadline());
-  ended_ = !release_replies() || !(streams_ ? link_.send_and_keep_reading(deadline) : link_.send(deadline));
+  const Instant deadline = link_.closing() == Closing::kNow ? now() + 1s : kNever;
+  const Instant stalled_at = stall_deadline();
+  ended_ =
+      !release_replies() || !(hear_ ? send_to_stream(deadline) : link_.send(std::min(deadline, stalled_at)));
   link_.set_activity(Activity::kWorking);
   if (ended_) return session_over();
+  return {};
+}
+
+Result<> Conversation::send_to_stream(Instant deadline) {
+  write_limits_ = WriteLimits{.silence = stall_deadline()};
+  Result<> sent = link_.send_and_keep_reading(deadline);
+  write_limits_.reset();
+  return sent;
+}
+
+// Half a message may have been written, so whatever needs an answer stays for copy_in_read().
+Result<> Conversation::hear_while_blocked() {
+  constexpr Duration kPatienceWhenClosing = 250ms;
+  if (!write_limits_) return {};
+  WriteLimits& limits = *write_limits_;
+  for (Inbox& inbox = link_.inbox(); inbox.poll(); limits.silence = stall_deadline()) {
+    std::size_t offset = 0;
+    if (const std::optional<Message> next = inbox.peek(offset); !next || next->type != kCopyData) break;
+    if (!hear_(TRY(inbox.read(Instant())).body)) return session_over();
+  }
+  if (link_.closing() != Closing::kNo)
+    limits.closing = std::min(limits.closing, now() + kPatienceWhenClosing);
+  if (now() >= std::min(limits.silence, limits.closing)) return session_over();
   return {};
 }
 
@@ -419,6 +444,12 @@ Result<> Conversation::copy_both_start(Duration patience) {
   stream_patience_ = patience;
   replies_.copy_both_start();
   return flush();
+}
+
+void Conversation::copy_both_listen(const std::function<bool(ByteView)>& hear) {
+  hear_ = hear;
+  if (!hear_) return link_.stream().keep_reading(nullptr);
+  link_.stream().keep_reading([this] { return hear_while_blocked(); });
 }
 
 Result<> Conversation::copy_both_hang_up() {

@@ -37,6 +37,7 @@ class Conversation final : public sql::Client {
   Result<> copy_out_data(ByteView data) override;
   Result<> copy_out_done() override;
   Result<> copy_both_start(Duration patience) override;
+  void copy_both_listen(const std::function<bool(ByteView)>& hear) override;
   Result<> copy_both_flush() override { return flush(); }
   bool copy_both_poll() override { return link_.inbox().poll(); }
   [[nodiscard]] bool copy_both_must_end() const override { return link_.closing() != Link::Closing::kNo; }
@@ -64,6 +65,8 @@ class Conversation final : public sql::Client {
   Result<> flush();
   Result<> flush_if_full();
   [[nodiscard]] Instant stall_deadline() const;
+  Result<> send_to_stream(Instant deadline);
+  Result<> hear_while_blocked();
   void send_owed();
   // False when the replies could not be released, and were replaced by the reason.
   bool release_replies();
@@ -77,6 +80,13 @@ class Conversation final : public sql::Client {
   Replies& replies_;
   std::function<std::string()> closing_reason_;
   bool streams_ = false;  // A copy in both directions is under way.
+  std::function<bool(ByteView)> hear_;
+  // While such a copy writes: when it gives up on a silent client, and on any once the doors have closed.
+  struct WriteLimits {
+    Instant silence;
+    Instant closing = kNever;
+  };
+  std::optional<WriteLimits> write_limits_;
   std::unique_ptr<sql::Session> session_;
   std::unique_ptr<Courier> courier_;  // Once the session has listened.
   ParseRequest parse_;

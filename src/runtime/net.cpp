@@ -33,6 +33,17 @@ void Socket::set_option(int level, int name, int value) const {
 }
 
 Result<> Socket::wait(short events, Instant deadline) const {
+  constexpr Duration kAttendingGap = 5ms;
+  while (events == POLLOUT && while_full && now() + kAttendingGap < deadline) {
+    TRY(while_full());
+    if (Result<> ready = wait_idly(events, now() + kAttendingGap);
+        ready || ready.error().code != ErrorCode::kTimeout)
+      return ready;
+  }
+  return wait_idly(events, deadline);
+}
+
+Result<> Socket::wait_idly(short events, Instant deadline) const {
   const auto late = [] { return fail(ErrorCode::kTimeout, "the other side did not answer in time"); };
   LightStrand* const light = Strand::current().light();
   if (light != nullptr && (deadline == kNever || deadline > now())) {
@@ -120,7 +131,7 @@ class TcpStream final : public Stream {
   [[nodiscard]] Bytes channel_binding() const override { return tls_ ? tls_->binding() : Bytes(); }
 
   Result<std::size_t> read_some(ByteSpan into, Instant deadline) override {
-    if (reads_shut_) return shut_down();
+    if (reads_shut_ && !socket_.while_full) return shut_down();
     if (tls_) return tls_->read_some(into, deadline);
     // A caller that spins must not keep taking the socket's lock, which arriving data needs.
     const int flags = blocking_flag(deadline);
@@ -145,7 +156,8 @@ class TcpStream final : public Stream {
         parts = parts.subspan(1);
       }
       if (parts.empty()) return {};
-      const ssize_t sent = send(parts, done, MSG_NOSIGNAL | blocking_flag(deadline));
+      const int flag = socket_.while_full ? MSG_DONTWAIT : blocking_flag(deadline);
+      const ssize_t sent = send(parts, done, MSG_NOSIGNAL | flag);
       if (sent >= 0) {
         done += static_cast<std::size_t>(sent);
       } else if (errno == EAGAIN) {
@@ -156,6 +168,7 @@ class TcpStream final : public Stream {
     }
   }
 
+  void keep_reading(const std::function<Result<>()>& attend) override { socket_.while_full = attend; }
   void shutdown() override {
     reads_shut_ = true;
     ::shutdown(socket_.descriptor(), SHUT_RDWR);

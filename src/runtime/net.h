@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -70,6 +71,11 @@ class Stream {
   [[nodiscard]] Result<> write(ByteView bytes, Instant deadline = kNever) {
     return write_parts({&bytes, 1}, deadline);
   }
+
+  // For one task that both reads and writes, and must miss nothing that arrives. A write that waits for room
+  // calls `attend` every few milliseconds, and fails with its error. What has arrived stays readable after a
+  // shutdown. Null ends both.
+  virtual void keep_reading(const std::function<Result<>()>& /*attend*/) {}
 
   // From any thread: fails blocked and later calls.
   virtual void shutdown() = 0;

@@ -22,7 +22,11 @@ class Socket {
   // Returns when poll() reports `events`, an error or a hang-up.
   [[nodiscard]] Result<> wait(short events, Instant deadline) const;
 
+  std::function<Result<>()> while_full;  // See Stream::keep_reading().
+
  private:
+  [[nodiscard]] Result<> wait_idly(short events, Instant deadline) const;
+
   int descriptor_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <expected>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -72,11 +73,14 @@ class Client {
   [[nodiscard]] virtual Result<> copy_out_data(ByteView data) = 0;
   [[nodiscard]] virtual Result<> copy_out_done() = 0;
 
-  // A copy in both directions, which goes on with the calls above. A write fails after `patience`, unless
-  // that is zero.
+  // A copy in both directions, which goes on with the calls above. A write fails once it has waited for a
+  // silent client for `patience`, unless that is zero.
   [[nodiscard]] virtual Result<> copy_both_start(Duration /*patience*/) {
     return fail(ErrorCode::kUnsupported, "this client takes no replication stream");
   }
+  // While a write waits for room, `hear` gets the data that arrives. It must not call this client, and fails
+  // the write by giving false. Null ends that.
+  virtual void copy_both_listen(const std::function<bool(ByteView)>& /*hear*/) {}
   [[nodiscard]] virtual Result<> copy_both_flush() { return {}; }
   // Whether copy_in_read() has something. What has arrived can be read even after a write has failed.
   [[nodiscard]] virtual bool copy_both_poll() { return false; }

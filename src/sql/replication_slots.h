@@ -38,7 +38,7 @@ struct ReplicationSlot {
   // Ends the sentence "It is lost, since ...".
   [[nodiscard]] std::string_view why_lost() const {
     return loss == SlotLoss::kTooFarBehind
-               ? "it fell more than slot_log_limit behind"
+               ? "it fell more than slot_log_limit behind, or the repository no longer has its log"
                : "the shard was rolled back or restored, or a loss of data was accepted";
   }
   bool operator==(const ReplicationSlot&) const = default;
@@ -50,6 +50,8 @@ class ReplicationSlots {
   virtual ~ReplicationSlots() = default;
 
   // For a session that logged in with replication=database.
+  // The first throws 57P03 if no primary answers, so that the client tries its next host.
+  virtual void admit(Runtime& session) = 0;
   [[nodiscard]] virtual bool is_command(std::string_view text) const = 0;
   virtual void run_command(Runtime& session, std::string_view text, bool in_block) = 0;
   // Before each of its requests, which ends the snapshot that it exported.

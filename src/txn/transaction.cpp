@@ -114,7 +114,15 @@ Result<Primary*> TransactionState::primary() {
 Result<> TransactionState::prepare_write(TreeId tree, bool frees_space) {
   CHECK(open);
   Primary& writable = *TRY(primary());
-  TRY(database.admit(frees_space || (has_dropped && (tree == TreeId{} || is_catalog_tree(tree)))));
+  if (Result<> admitted =
+          database.admit(frees_space || (has_dropped && (tree == TreeId{} || is_catalog_tree(tree))));
+      !admitted) {
+    const Log& log = database.cache.log();
+    if (!is_vital || admitted.error().code != ErrorCode::kDiskFull ||
+        log.end() >= log.disk_room().for_deletions)
+      return admitted;
+    TRY(log.await_buffer_room());
+  }
   if (is_catalog_tree(tree) && !meta_page) meta_page = TRY(database.cache.pin(kMetaPage));
   if (++writes_since_turn == Turnstile::kMostWritesInTurn || !lane.started()) wait_for_turn(writable);
   if (lane.started()) return {};
@@ -208,7 +216,7 @@ void TransactionState::end(Lsn commit_or_aborted) {
   meta_page = {};
   summary.truncate({});
   spoiled_since = kUnspoiled;
-  has_dropped = false;
+  has_dropped = is_vital = false;
   open = false;
 }
 
@@ -278,6 +286,7 @@ Result<> Transaction::rollback_to(const Savepoint& savepoint) {
 
 void Transaction::leave_out_of_summaries(TreeId tree) { state_->summary.leave_out(tree); }
 void Transaction::mark_as_unlisted() { state_->summary.mark_as_unlisted(); }
+void Transaction::mark_as_vital() { state_->is_vital = true; }
 
 Result<TreeId> Transaction::create_tree(ByteView label) {
   TransactionState& state = *state_;

@@ -294,6 +294,9 @@ class Transaction {
   void leave_out_of_summaries(TreeId tree);
   // Lists of commits leave this one out, if it wrote only to such trees.
   void mark_as_unlisted();
+  // For a few small writes that must go on while others are refused. They pass the log's limit, and may use
+  // as much of the disk's reserve as deletions.
+  void mark_as_vital();
 
   // Counts as a write, so that no other transaction ever has the id, and a commit is logged.
   [[nodiscard]] Result<TransactionId> claim_id();

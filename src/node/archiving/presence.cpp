@@ -18,45 +18,49 @@ Lsn oldest_log_of_members(Storage& storage, Links& links, const std::stop_token&
   return oldest;
 }
 
+std::optional<Lsn> need_of_slots(Service& service) {
+  const auto instance = service.replaying.borrow();
+  changes::SlotKeeper* keeper = instance ? instance->slots().keeper() : nullptr;
+  return keeper != nullptr ? std::optional(keeper->need()) : std::nullopt;
+}
+
 }  // namespace
 
 repo::Presence::Primary pulsing_primary(Storage& storage, Links& links, LogSender& sender,
-                                        const ArchiveDuty& archiver) {
+                                        const ArchiveDuty& archiver, Service& service) {
   Log& log = storage.log();
   const Duration interval = upkeep_interval(links.config);
-  return {.history = log.history(),
-          .lossy_timeline = links.records.known()->lossy_timeline,
-          .interval = interval,
-          .saved = [&log] { return log.saved().get(); },
-          .members_need =
-              [&] {
-                return links.records.known()->members.size() == 1 ? Lsn::max() : storage.needed_by_members();
-              },
-          .confirm_role =
-              [&sender, interval](const std::stop_token& stop) {
-                return sender.confirm_leadership(sender.ask_leadership(), now() + interval, stop);
-              },
-          .archived = [&archiver] { return archiver.status().archived; },
-          .log_end = [&log] { return log.end(); },
-          .all_have_moved = std::bind_front(&TallyKeeper::all_have_moved, &links.repo.tally_keeper()),
-          .settle = [] {},  // Only the first repository may say so, since the second may be new.
-          .place = FolderIdentity::of_path(links.config.data_dir).value_or(FolderIdentity())};
+  repo::Presence::Primary primary{
+      .history = log.history(),
+      .lossy_timeline = links.records.known()->lossy_timeline,
+      .interval = interval,
+      .saved = [&log] { return log.saved().get(); },
+      .members_need =
+          [&] {
+            return links.records.known()->members.size() == 1 ? Lsn::max() : storage.needed_by_members();
+          },
+      .confirm_role =
+          [&sender, interval](const std::stop_token& stop) {
+            return sender.confirm_leadership(sender.ask_leadership(), now() + interval, stop);
+          },
+      .archived = [&archiver] { return archiver.status().archived; },
+      .log_end = [&log] { return log.end(); },
+      .all_have_moved = std::bind_front(&TallyKeeper::all_have_moved, &links.repo.tally_keeper()),
+      .settle = [] {},  // Only the first repository may say so, since the second may be new.
+      .place = FolderIdentity::of_path(links.config.data_dir).value_or(FolderIdentity())};
+  primary.slots_need = [&service] { return need_of_slots(service); };
+  return primary;
 }
 
 std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, RepositoryLink& link,
                                                LogSender& sender, const ArchiveDuty& archiver,
                                                Service& service) {
-  repo::Presence::Primary primary = pulsing_primary(storage, links, sender, archiver);
+  repo::Presence::Primary primary = pulsing_primary(storage, links, sender, archiver, service);
   primary.settle = [&link] { link.tally_keeper().home().settle(); };
   primary.oldest_log = std::bind_front(oldest_log_of_members, std::ref(storage), std::ref(links));
   primary.seen_before = storage.released() != Lsn()
                             ? storage.released()
                             : link.tally_keeper().seen_at_least(storage.log().start());
-  primary.slots_need = [&service] {
-    const auto instance = service.replaying.borrow();
-    changes::SlotKeeper* keeper = instance ? instance->slots().keeper() : nullptr;
-    return keeper != nullptr ? std::optional(keeper->need()) : std::nullopt;
-  };
   primary.slots_are_spared = [&service](Lsn need) {
     const auto instance = service.replaying.borrow();
     if (changes::SlotKeeper* keeper = instance ? instance->slots().keeper() : nullptr)

@@ -18,6 +18,6 @@ namespace tideline {
 
 // What its pulses say in either repository.
 [[nodiscard]] repo::Presence::Primary pulsing_primary(Storage& storage, Links& links, LogSender& sender,
-                                                      const ArchiveDuty& archiver);
+                                                      const ArchiveDuty& archiver, Service& service);
 
 }  // namespace tideline

@@ -19,12 +19,12 @@ constexpr int kQuietFailures = 3;  // Expiry gives way to a restore or a copy th
 }  // namespace
 
 SecondLead::SecondLead(Storage& storage, Links& links, LogSender& sender, const ArchiveDuty& first,
-                       Retention retention)
+                       Service& service, Retention retention)
     : links_(links),
       history_(storage.log().history()),
       retention_(std::move(retention)),
       duty_(first, WhichRepo::kSecond),
-      presence_(links.repo.second(), pulsing_primary(storage, links, sender, duty_)),
+      presence_(links.repo.second(), pulsing_primary(storage, links, sender, duty_, service)),
       task_(start_task("second-repo", [this](const std::stop_token& stop) { run(stop); })) {}
 
 void SecondLead::drain(Instant deadline, const std::stop_token& stop) {

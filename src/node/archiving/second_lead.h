@@ -7,13 +7,15 @@
 
 namespace tideline {
 
+class Service;
+
 // What the primary does for the second repository: it begins it, has a standby fill it, leaves its pulse and
 // the shard's settings there, and expires its backups. Thread-safe.
 class SecondLead {
  public:
   using Retention = std::function<Result<std::optional<repo::Keep>>(const std::stop_token&)>;
 
-  SecondLead(Storage& storage, Links& links, LogSender& sender, const ArchiveDuty& first,
+  SecondLead(Storage& storage, Links& links, LogSender& sender, const ArchiveDuty& first, Service& service,
              Retention retention);
 
   [[nodiscard]] const ArchiveDuty& duty() const { return duty_; }

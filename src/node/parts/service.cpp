@@ -4,6 +4,7 @@
 #include "node/common/waiting.h"
 #include "node/peers/last_release.h"
 #include "repair/damaged_pages.h"
+#include "repo/archive/archive_index.h"
 #include "repo/archive/archive_reader.h"
 
 namespace tideline {
@@ -52,6 +53,16 @@ InstanceLinks Service::links_for_instance() {
   if (const auto repository = links_.repo.repository()) {
     links.slots.open_archive = [repository](const History& history, const std::stop_token& stop) {
       return repo::read_archive(repository, history, stop);
+    };
+    links.slots.find_archive_start = [repository](const History& history, Lsn needed,
+                                                  const std::stop_token& stop) -> Result<Lsn> {
+      repo::ArchiveIndex archive = TRY(repo::ArchiveIndex::open(*repository, history, stop));
+      Lsn first = archive.streams().empty() ? Lsn() : Lsn::max();
+      for (const repo::ArchiveIndex::Stream& stream : archive.streams())
+        first = std::min(first, stream.name.first);
+      // Log that was due to expire may still be there.
+      const std::optional<repo::Chunk> oldest = TRY(archive.at_or_after(needed));
+      return std::min(oldest ? oldest->start : Lsn(), std::max(first, TRY(archive.expired_before())));
     };
   }
   return links;

@@ -9,18 +9,21 @@
 namespace tideline {
 namespace {
 
-constexpr Format kFormat{"TLGIVNUM", 1};
+constexpr Format kFormat{"TLGIVNUM", 2, 1};
+constexpr Format kFormatWithoutSlots{"TLGIVNUM", 1};
 
 }  // namespace
 
-Result<> leave_given_numbers(const Path& data_dir, Timeline timeline, const sql::GivenNumbers& given) {
+Result<> leave_given_numbers(const Path& data_dir, Timeline timeline, const GivenUp& given_up) {
+  Bytes names;
+  for (const std::string& name : given_up.slots.names()) Encoder(names).put_sized(name);
   Bytes payload;
-  Encoder(payload).put(timeline).put_raw(given.encode());
+  Encoder(payload).put(timeline).put_sized(names).put_raw(given_up.numbers.encode());
   return replace_file(data_dir / data_folder::kGivenNumbers, kFormat.seal(payload));
 }
 
 Result<> pass_given_numbers(const Path& data_dir, Log& log, txn::Database& database,
-                            const std::stop_token& stop) {
+                            changes::SlotKeeper& slots, const std::stop_token& stop) {
   const Path path = data_dir / data_folder::kGivenNumbers;
   const Result<Bytes> sealed = read_file(path);
   if (!sealed && sealed.error().code == ErrorCode::kNotFound) return {};
@@ -30,10 +33,12 @@ Result<> pass_given_numbers(const Path& data_dir, Log& log, txn::Database& datab
     return fail(ErrorCode::kIo, "{} is damaged; restore again, and repeat the rollback", path.string());
   Decoder in(*payload);
   const auto timeline = in.get<Timeline>();
+  Decoder names(kFormatWithoutSlots.open(*sealed) ? ByteView() : in.get_sized());
   // Otherwise that rollback was cut short, and the folder was resynced.
   if (const History history = log.history();
       std::ranges::count(history.entries(), timeline, &History::Entry::timeline) > 0) {
     TRY(TRY(sql::GivenNumbers::decode(in.rest())).pass(database));
+    while (names.ok() && !names.finished()) TRY(slots.keep_as_lost(std::string(names.get_sized())));
     if (!log.flushed().wait(log.end(), kNever, stop)) return fail(ErrorCode::kStopped, "the turn ended");
   }
   TRY(fault_point("rollback.numbers_passed"));

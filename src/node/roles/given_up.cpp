@@ -72,6 +72,7 @@ Result<> GivenUpReader::read_on(const ArchivedLog& present, const std::stop_toke
 Result<> GivenUpReader::take(const Record& record) {
   Discarded& discarded = found.discarded;
   TRY(found.numbers.add(record));
+  TRY(found.slots.add(record));
   TRY(add_commit(discarded, record));
   if (auto& commits = discarded.commits; commits.size() > kMostListedCommits) {
     discarded.unlisted_bytes = commits[kMostListedCommits / 2 - 1].position.bytes_since(discarded.fork);

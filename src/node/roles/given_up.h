@@ -1,6 +1,7 @@
 // What a rollback gives up, as the archived log past its target shows it.
 #pragma once
 
+#include "changes/slot_table.h"
 #include "repair/rewind.h"
 #include "repo/store/repository.h"
 #include "shard/losses.h"
@@ -15,6 +16,7 @@ namespace tideline {
 
 struct GivenUp {
   sql::GivenNumbers numbers;
+  changes::CreatedSlots slots;
   Discarded discarded;          // Of the shard's history until now.
   std::optional<Error> unread;  // Why part of that history is missing from both.
 

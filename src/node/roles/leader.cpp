@@ -116,7 +116,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   // A damaged node must not campaign again.
   if (!promoted && !mending_.mend_before_retry(instance.cache(), turn_.stop)) TRY(service_.check_instance());
   TRY(promoted);
-  TRY(pass_given_numbers(config_.data_dir, log, instance.database(), turn_.stop));
+  TRY(pass_given_numbers(config_.data_dir, log, instance.database(), *instance.slots().keeper(), turn_.stop));
   // A standby's sessions stay, and can write from here on.
   if (standing_.view().serving()) standing_.set_state(NodeState::kPrimary, reason);
   instance.let_sessions_write();
@@ -134,8 +134,8 @@ Result<> Leader::run(const std::string& why, Order* order) {
       return std::bind_front(&SettingsKeeper::Lead::retention, settings_.get(), which);
     };
     if (links_.repo.second())
-      second_ =
-          std::make_unique<SecondLead>(storage_, links_, *sender_, *archiver_, retention(WhichRepo::kSecond));
+      second_ = std::make_unique<SecondLead>(storage_, links_, *sender_, *archiver_, service_,
+                                             retention(WhichRepo::kSecond));
     const repo::Scheduler::Policy policy{schedule, retention(WhichRepo::kFirst), links_.repo.second()};
     scheduler_ =
         repo::Scheduler::start(links_.repo.repository(), *instance.backups(), policy,

@@ -205,7 +205,7 @@ class Preparation {
     if (!request_.accept_data_loss) TRY(summary_.given_up.require_all_read());
 
     const Timeline timeline = staged_.history.newest();
-    TRY(leave_given_numbers(config_.data_dir, timeline, summary_.given_up.numbers));
+    TRY(leave_given_numbers(config_.data_dir, timeline, summary_.given_up));
     TRY(staged_.store_plan(config_.data_dir, summary_.given_up.discarded));
     TRY(fault_point("rollback.before_record"));
     // The primary may still be replacing this node in its sync set.

@@ -85,7 +85,9 @@ class Expirer {
     }
     if (primary) {
       spare_log(primary->members_need, "a replica");
-      spare_log(primary->slots_need, "a present or future replication slot");
+      // A slot that this pulse does not cover yet begins after every backup that was listed.
+      const Lsn slots_need = TRY(sole_pulse(repository_, stop_)).value_or(*primary).slots_need;
+      spare_log(std::min(primary->slots_need, slots_need), "a present or future replication slot");
     } else if (TRY(Tally::was_begun(repository_.store(), stop_))) {
       spare_log(Lsn(), "the primary's pulse is missing, and so perhaps a replica");
     }

@@ -43,6 +43,7 @@ std::optional<Membership> Publication::share_of(const Table& table) const {
 
 std::optional<std::pair<const Table*, Membership>> Publication::outlet_of(const Catalog& catalog,
                                                                           const Table& table) const {
+  if (table.persistence != Persistence::kPermanent) return std::nullopt;
   for (const Table* above : lineage_of(catalog, table) | std::views::reverse) {
     const std::optional<Membership> share = share_of(*above);
     if (!share) continue;

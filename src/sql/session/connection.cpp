@@ -123,6 +123,8 @@ Outcome<> Connection::log_in(const Login& login) {
     }
     replicates_ = login.replicates;
     if (replicates_) require_replication_right(runtime_);
+    if (ReplicationSlots* slots = runtime_.services.engine.slots(); replicates_ && slots != nullptr)
+      slots->admit(runtime_);
     settings.keep_as_defaults();
     block_.end_implicit();
     become_idle();

@@ -1,0 +1,8 @@
+# A cut-off standby held its consumers
+
+- **Found by** the outside check of clients and connectors.
+- **How it showed.** A subscriber got nothing for 120 s, though two other nodes were well.
+- **Cause.** It accepted the login and failed only the command, so libpq never tried the next host.
+- **Fix.** A standby asks the primary at each replication login, and gives 57P03 without an answer.
+- **Test.** `tests/cluster/test_lost_slots.py`.
+- **Cost.** One round trip for each such login.
