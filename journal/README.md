@@ -26,6 +26,8 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 |---|---|
 | [Electing a primary](failover.md) | Who runs an election, and when; no leases |
 | [Members](members.md) | Which process counts as a member, and what a repair may give up |
+| [Keeping rivals apart](keeping-rivals-apart.md) | How an election stays safe, without a clock, when etcd goes back in time |
+| [Positions after a rollback](positions-after-a-rollback.md) | What becomes of each position that a node keeps without a timeline |
 | [Limping](limping.md) | How to tell a slow primary from a loaded one |
 | [Rejoin](rejoin.md) | To write only saved pages, so that most rewinds copy nothing |
 | [The way back](way-back.md) | To take log at once, and weigh a catch-up by pages meanwhile |
@@ -145,6 +147,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | Entry | Holds |
 |---|---|
 | [The torture run](torture.md) | The design of an independent checker, and its runs up to 0.3.0 |
+| [Taking the features out](taking-the-features-out.md) | What 0.6.0 kept of the work after 0.5.0, and which entries describe code that is out |
 | [The checks of 0.5.0](checks-0.5.0.md) | Its fault runs, and each failed one |
 | [The rigs on 0.5.0](rigs-0.5.0.md) | Every run beside 0.4.0, and each target |
 | [Trials of the stream](stream-trials.md) | Three consumers through 100 faults |

@@ -4,30 +4,67 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 
 - [The clock of a backup's node decided a restore to a time](a-backups-clock-decided-a-restore.md)
 - [A barred node held payments back](a-barred-node-held-payments-back.md)
+- [A row that a batch handed back had another partition's `tableoid`](a-batch-gave-a-row-another-tableoid.md)
+- [A check kept the old default of an argument](a-check-kept-an-old-default-argument.md)
 - [`pause` or `node bar` made an old record look current](a-command-made-an-old-record-current.md)
+- [A copy of a shard could take over the second repository](a-copy-took-the-second.md)
 - [A count that went into an old copy made it the repository](a-count-went-into-an-old-copy.md)
+- [A crash left no trace in the log](a-crash-left-no-trace.md)
+- [A default partition took a newer sibling's row](a-default-partition-took-a-siblings-row.md)
+- [A deferred key was checked in the turn of its row's first write](a-deferred-key-was-checked-too-early.md)
+- [A first copy hung the PostgreSQL that it moved from](a-first-copy-hung-its-publisher.md)
 - [A fresh copy of the repository passed for it](a-fresh-copy-of-the-repository.md)
 - [A node with a full disk freed its log, and then took an old copy of the repository](a-full-disk-forgot-the-count.md)
+- [A generated column was filled from the previous row](a-generated-column-read-the-previous-row.md)
+- [`WHEN OTHERS` caught the engine's own refusal](a-handler-caught-the-engines-refusal.md)
 - [A helper of a backup sometimes got no share](a-helper-without-a-share.md)
+- [A change without a key took a row that differed in trailing spaces](a-keyless-change-ignored-trailing-spaces.md)
+- [A foreign key's action on partitions deleted children, or gave them to another parent](a-keys-action-went-wrong-on-partitions.md)
+- [A publisher's lagging standby hid a slot that had moved on](a-lagging-standby-hid-a-moved-slot.md)
+- [A late acknowledgement revived a deposed primary](a-late-answer-revived-a-primary.md)
+- [A region that was left out acknowledged writes](a-left-out-region-took-writes.md)
 - [A mistyped `backup verify --to-name` condemned all incrementals](a-mistyped-verification.md)
 - [A restore point in lost log made its name mean an earlier one](a-name-in-lost-log.md)
 - [A new node let the others delete log that only a stale copy had](a-new-node-skipped-unseen-log.md)
+- [A new primary dropped a live session's temporary table](a-new-primary-dropped-a-live-temporary-table.md)
+- [A new role could see and stop the sessions of a dropped namesake](a-new-role-reached-its-namesakes-sessions.md)
+- [A partition lost its own `NOT NULL`](a-partition-lost-its-own-not-null.md)
+- [A subscriber kept commits that its publisher had lost](a-publishers-failover-went-unnoticed.md)
+- [After recover-etcd, the election waited for a repository that was declared lost](a-recovered-etcd-waited-for-a-lost-second.md)
+- [The removal that status advised let an election pass over saved writes](a-removal-ended-an-elections-doubt.md)
+- [A replaced table got no more changes](a-replaced-table-left-its-subscription.md)
+- [A replaced trigger stayed disabled in partitions](a-replaced-trigger-stayed-off-in-partitions.md)
 - [`restore-point` succeeded for a point that only a stale copy had](a-restore-point-in-a-stale-copy.md)
+- [A role without rights could write, and finish an upgrade](a-role-without-rights-could-write.md)
+- [A rollback to before a subscription's first start hid a gap](a-rollback-before-a-subscriptions-first-start.md)
 - [A stall of the watcher passed for the silence of the watched](a-stall-passed-for-silence.md)
+- [A stored test of a composite for NULL became one of its fields](a-stored-null-test-changed-its-meaning.md)
 - [Any answer with status 200 counted as a stored object](a-strangers-200.md)
+- [A stuck subscription showed as streaming](a-stuck-subscription-showed-as-streaming.md)
+- [A subscription passed over commits that its publication did not cover](a-subscription-passed-over-a-missing-publication.md)
 - [A swapped repository left a span that nothing restored](a-swapped-repository-left-a-span.md)
+- [The owner of a subscribed table became a superuser](a-table-owner-became-superuser-through-a-subscription.md)
+- [A torture run lost its session while it made the ledger](a-torture-run-lost-its-session-in-its-set-up.md)
+- [A trigger changed the partitions that a cascade was writing](a-trigger-changed-partitions-during-a-cascade.md)
+- [A view's text called a later overload, or had a constant rounded](a-views-text-was-bound-anew.md)
+- [A time of day in a view killed the nodes of 0.4.0](a-views-time-of-day-killed-old-nodes.md)
+- [A repository misjudged abandoned histories that it held only in part](abandoned-histories-that-a-repository-lacks.md)
 - [No election followed a loss that was accepted](accepted-loss-was-doubted.md)
+- [A node that was added later led without the second repository](added-node-lacked-the-second.md)
 - [`node add` of a member that was down dropped that one's own settings](adding-a-member-again-dropped-its-settings.md)
 - [At REPEATABLE READ, pg_advisory_unlock answered without a proof](advisory-unlock-had-no-proof.md)
+- [What an index's function gave could change](an-indexs-function-changed-under-it.md)
 - [A verification of an abandoned history cleared a failure of the present one](another-history-cleared-a-failure.md)
 - [Answers that left without their proof](answers-without-proof.md)
 - [Any role could hold up every change of roles](any-role-held-up-role-changes.md)
 - [What an abandoned history had archived counted for the new one](archived-mark-outlived-its-history.md)
 - [A test's fault action ran on after the test had ended](armed-fault-outlived-by-its-action.md)
 - [An array was taken for a key to read ahead (already mended)](array-taken-for-a-key.md)
+- [`ATTACH` let rows change under `SHARE` and `ACCESS EXCLUSIVE`](attach-slipped-past-table-locks.md)
 - [Found by the audit](audit.md)
 - [A backup failed on a history that the nodes were about to put back](backup-did-not-wait-for-a-history.md)
 - [`backup create --json` could print only two fields](backup-entry-was-short.md)
+- [Two backups had one id, and could mix their pieces](backup-id-came-twice.md)
 - [A backup that was carried on after a rollback did not restore](backup-outlived-a-rollback.md)
 - [A backup trusted a deposed primary](backup-trusted-a-deposed-primary.md)
 - [A long archive interval or a slow clock failed a backup](backups-that-failed-needlessly.md)
@@ -40,15 +77,21 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A scheduled backup began again when it was cancelled](cancelled-backup-began-again.md)
 - [One CREATE TABLE stalled every node](catalog-evaluated-expressions.md)
 - [Clean-up filled every disk](clean-up-filled-the-disk.md)
+- [A lost disk could not be cloned onto an equal one](clone-did-not-fit-an-equal-disk.md)
 - [An election waited for an operator, though no saved write was lost with the primary's disk](closed-primary-lost-its-disk.md)
+- [Three commands could each leave one whole copy](commands-left-one-whole-copy.md)
 - [A payment committed after its client was told that nothing was in doubt](commit-after-08006.md)
+- [A commit was sent again past its own position](commit-sent-past-its-position.md)
 - [A condition is evaluated on other rows than in PostgreSQL](conditions-on-other-rows.md)
+- [Confirmations went unheard behind a backlog](confirmations-unheard-behind-backlog.md)
 - [A copied shard, expiry and a stepped clock (0.2.1)](copies-expiry-and-clocks.md)
 - [Three kinds of copy still passed for a restart of the original](copies-that-passed-for-a-restart.md)
 - [A stray copy of a single node elected itself](copy-of-a-single-node-led.md)
 - [A copy that ran while the original was down took over the repository](copy-passed-for-a-stopped-original.md)
 - [A cursor on a standby failed when a migration dropped its enum](cursor-lost-its-enum.md)
+- [An interrupted expiry left old versions in a bucket for good](cut-expiry-left-old-versions.md)
 - [A cut listing of versions brought expired objects back](cut-listing-of-versions.md)
+- [A cut-off standby held its consumers](cut-off-standby-held-consumers.md)
 - [Damage that `compare` found stayed, and damaged patches were not found](damage-that-compare-found.md)
 - [A damaged report let an older "passed" stand](damaged-report-was-skipped.md)
 - [A database name that was not UTF-8 got into tables](database-name-was-not-text.md)
@@ -56,6 +99,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Waiting DDL held payments up for longer and longer](ddl-patience-had-no-cap.md)
 - [DDL that waited for its second lock stopped payments](ddl-waited-with-a-lock.md)
 - [A dead node's hold on the log passed to another](dead-nodes-hold-passed-on.md)
+- [The leader of a dead rollback claimed the repository](dead-rollback-claimed-the-repository.md)
 - [A deleted key stayed in new backups](deleted-key-stayed-as-a-fence.md)
 - [A demoted superuser's waiting statement still ran](demoted-superuser-went-on.md)
 - [An expiry that S3 denied was not reported](denied-expiry-was-silent.md)
@@ -63,12 +107,14 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A deposed primary honoured a revoked right, and a lost advisory lock](deposed-primary-honoured-a-revoked-right.md)
 - [Describe took the transaction's snapshot](describe-took-the-snapshot.md)
 - [A crash in detaching a thread](detached-threads.md)
+- [Discarded commits had no table or keys after a rewrite](discarded-lost-keys-after-a-rewrite.md)
 - [A domain's new check failed beside an unrelated drop](domain-met-an-unrelated-drop.md)
 - [A parameter that was declared as a domain was not rounded](domain-parameter-was-not-rounded.md)
 - [After ADD COLUMN, drivers failed every read until they reconnected](drivers-did-not-prepare-again.md)
 - [A rewind's dry run passed where the rewind failed](dry-run-of-a-rewind.md)
 - [Dumps with a domain over an enum, or with a sequence of another owner, did not load](dump-of-a-domain-over-an-enum.md)
 - [`pg_dump --create` omitted a grant](dump-omitted-database-grant.md)
+- [A dump with a partitioned identity index did not load](dump-with-identity-index-did-not-load.md)
 - [Definitions that gave a dump that does not load](dumps-that-did-not-load.md)
 - [A condition had its effect on rows that a cheaper one leaves out](effect-before-a-cheaper-condition.md)
 - [Sequences were drawn from in another order than in PostgreSQL](effects-in-another-order.md)
@@ -84,10 +130,15 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An older disk lost archived writes where a machine of etcd was no member](etcd-host-that-was-no-member.md)
 - [One older disk lost a saved write, although most of etcd had run on](etcd-ran-on-but-was-outvoted.md)
 - [A snapshot of etcd passed over writes while the archive was away](etcd-snapshot-with-the-archive-away.md)
+- [etcd went back within five seconds, and nobody noticed](etcd-went-back-within-five-seconds.md)
 - [The Java and Go examples destroyed money that an account paid to itself](examples-destroyed-money.md)
+- [The manual's examples hung on silent nodes](examples-hung-on-silent-nodes.md)
 - [EXCLUSIVE mode did not keep a key's check out](exclusive-mode-let-key-checks-pass.md)
+- [Expiry by hand removed monthly backups](expiry-by-hand-missed-settings.md)
+- [After a deep rollback, new log counted as expired](expiry-cut-had-no-timeline.md)
 - [Expiry made a clock that had fallen behind pass for one that was put right](expiry-excused-a-step-of-the-clock.md)
 - [Expiry deleted a backup after one bad answer](expiry-on-one-bad-answer.md)
+- [An expiry during a rollback removed the only backup of the new history](expiry-took-a-rollbacks-backup.md)
 - [Expiry deleted whatever lay under `backups/`](expiry-took-others-files.md)
 - [Expiry took a missing pulse for no replica](expiry-without-a-pulse.md)
 - [Expiry's mark hid whole backups in a copy of the repository](expirys-mark-hid-backups-in-a-copy.md)
@@ -98,20 +149,27 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An election took far members for silent ones](far-members-passed-for-silent.md)
 - [A synchronous standby 230 ms away blocked every election](far-standby-blocked-elections.md)
 - [A saved payment was answered with 57P01](farewell-passed-for-a-refusal.md)
+- [A slot's first copy read the past](first-copy-read-the-past.md)
+- [A first copy waited for a paused publisher](first-copy-waited-for-paused-publisher.md)
+- [A first copy with triggers never ended](first-copy-with-triggers-never-ended.md)
 - [A forced failover read the wrong history of the archive, or too little of it](forced-failover-read-the-wrong-archive.md)
 - [A forced failover undid a rollback](forced-failover-undid-a-rollback.md)
 - [A former owner kept its rights](former-owner-kept-rights.md)
 - [A free page came back alive](free-pages.md)
 - [A nearly full disk refused to drop a table with a foreign key](full-disk-refused-drop-of-child.md)
 - [An enum with 100,000 labels could not rename one](full-enum-could-not-rename.md)
+- [A full log forgot confirmations](full-log-forgot-confirmations.md)
 - [A node with a full disk could not elect or rejoin, and was made primary](full-nodes-and-the-role.md)
 - [A shard that was full of data refused what would make room](full-of-data.md)
 - [A primary with a nearly full disk kept its role, and refused writes](full-primary-kept-its-role.md)
+- [Grouping keys went unrecognised, so subtotals lost their labels or vanished](grouping-keys-went-unrecognised.md)
 - [A test left the growth of the page files to chance](growth-left-to-chance.md)
 - [A half-built index made a row impossible to correct](half-built-index-held-rows.md)
 - [Faults that an operator met in 0.2.1 (6eb3df9)](healthy-but-not.md)
 - [One older disk lost saved writes, because every node on a machine of etcd answered](heard-node-spoke-for-its-etcd.md)
 - [The history outgrew the control file](history-outgrew-the-control-file.md)
+- [The history window had holes under heavy writes](history-window-had-holes.md)
+- [A hung mount on one standby stopped backups and copies in silence](hung-mount-stopped-backups.md)
 - [An identity gave a value twice after a rolled-back `SET GENERATED`](identity-gave-a-value-twice.md)
 - [Idle plans each kept a whole catalog](idle-plans-kept-catalogs.md)
 - [The idle timeout ended a session that had only prepared a statement](idle-timeout-after-prepare.md)
@@ -119,8 +177,13 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An index's keys depended on the session that wrote them](index-followed-the-session.md)
 - [A parameter without a type did not take its domain](inferred-domain-was-ignored.md)
 - [`init` froze credentials that were to be renewed](init-froze-renewed-credentials.md)
+- [`backup init` lost its guard in the restart that upgrades](init-guard-needed-a-note.md)
+- [An interrupted rewind became a resync](interrupted-rewind-became-resync.md)
+- [JSON could be built deeper than it can be read, and then killed the node](json-was-built-past-its-depth.md)
+- [The log dropped the segments that a flush was waiting for](keeper-dropped-needed-segments.md)
 - [A kept file that was moved away, and put back](kept-file-moved-away.md)
 - [What a restore kept, and should not have](kept-pages.md)
+- [Nodes deleted log that no repository could give back](known-gap-let-log-go.md)
 - [A renamed label kept its old name](label-kept-its-old-name.md)
 - [A lagging standby grew every node's pages, or failed its queries](lag-cost-pages-or-queries.md)
 - [A late mount, or a failed `stat`, deleted the log](late-mount-deleted-the-log.md)
@@ -131,6 +194,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A slot's lease vouched for another history](lease-vouched-for-another-history.md)
 - [A primary whose link dropped large packets kept its role](link-dropped-large-packets.md)
 - [What Linux, OpenSSL and the protocol really do](linux-and-the-protocol.md)
+- [Listening again lost notifications](listening-again-lost-notifications.md)
 - [A literal `AT TIME ZONE 'IST'` was hours off](literal-ignored-the-session.md)
 - [A long queue for a table woke all at once, and payments waited behind it](lock-queue-woke-all-at-once.md)
 - [A lock request that lets others pass could deadlock with them](lock-that-lets-pass-deadlocks.md)
@@ -138,7 +202,9 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A condition outside a locking subquery did not limit its locks](locking-subquery-locked-every-row.md)
 - [FOR UPDATE of very many updated rows held up children of other rows](locks-after-updates-share-the-table.md)
 - [`tideline log` named the wrong table after a rollback](log-borrowed-todays-names.md)
+- [The log command claimed to have searched log that had expired](log-claimed-expired-log.md)
 - [`tideline log --table` denied a change of the table's definition, and its former name](log-missed-ddl-and-former-names.md)
+- [The log command found no commit of a partitioned table](log-missed-partitions.md)
 - [A standby stored log and a manifest in a copy that the primary knew to be stale](log-went-into-a-stale-copy.md)
 - [A login that could not allocate the catalog ended the node](login-without-memory.md)
 - [A long lpad held its worker](long-padding-held-its-worker.md)
@@ -149,20 +215,29 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Two lost synchronous standbys could not be removed](lost-standbys-could-not-be-removed.md)
 - [Losses and stops that 0.2.1 shipped with](members.md)
 - [Memory stayed after a change of role](memory-stayed-after-a-change-of-role.md)
+- [After a rollback, one damaged page cost a resync](mending-became-resync-after-rollback.md)
 - [A damaged page was not mended with one other node](mending-needed-three-nodes.md)
+- [The merged column of a join gave false errors](merged-columns-gave-false-errors.md)
 - [One bad sector left a standby unusable, if the merger met it](merged-neighbours-counted-as-damaged.md)
 - [Three differences from PostgreSQL in migrations](migrations-differed.md)
+- [A kept backup that was moved to cold storage lost its log](moved-backup-lost-its-log.md)
 - [After a fence had moved often, `discarded` showed no values](moved-fences-hid-discarded-values.md)
 - [A node that got a new address never rejoined the shard's own etcd](moved-node-kept-its-etcd-data.md)
+- [The scripts for moving in ended early, and exited with 0](moving-scripts-ended-early.md)
 - [A switchover's successor gave way 0.3 s after it took over](named-successor-gave-way-at-once.md)
 - [A new primary doubted its own streams](new-primary-doubted-its-streams.md)
+- [A new resync carried on from an old one, and left damage](new-resync-resumed-an-old-one.md)
+- [A new second repository forgot a step of the clock](new-second-forgot-clock-steps.md)
 - [A node without a zone passed for another zone](no-zone-passed-for-another.md)
 - [A node from before a rollback led without its resync](node-from-before-a-rollback-led.md)
 - [Bugs in roles and elections](node.md)
+- [Nodes from before a rollback held writes up](nodes-behind-a-rollback-held-writes-up.md)
 - [A named NOT NULL could not be dropped](not-null-names.md)
 - [A full btrfs disk ended the node as it stored notes of pages](notes-on-a-full-btrfs-disk.md)
 - [DEFAULT NULL was stored as a default](null-was-stored-as-a-default.md)
+- [An old snapshot's function or view ran with the rights of today's owner](old-code-ran-with-a-new-owners-rights.md)
 - [After an etcd with users had lost its data, `recover-etcd` timed out until the nodes restarted](old-etcd-token-blocked-recovery.md)
+- [The expiry of 0.4.0 removed a kept backup](old-expiry-took-kept-backups.md)
 - [A prepared payment waited for a table that it no longer named](old-plan-locked-a-renamed-table.md)
 - [0.3.0 opened a folder in which 0.4.0 had run](old-release-opened-a-newer-folder.md)
 - [An old snapshot drew from a sequence that had been replaced](old-snapshot-drew-from-a-replaced-sequence.md)
@@ -184,28 +259,45 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An outvoted member of etcd answered with a record of its own](outvoted-member-of-etcd.md)
 - [An overtaken read of a sequence gave 42704](overtaken-sequence-read.md)
 - [At REPEATABLE READ, DDL on a domain led to XX000](own-ddl-mixed-catalogs.md)
+- [One's own writes could not be awaited](own-writes-could-not-be-awaited.md)
+- [A value that was saved after a rollback could not be read on any node](pack-index-outlived-its-cut.md)
+- [A pack that was put back after a rollback had later values deleted](pack-put-back-after-rollback.md)
+- [The collector deleted files whose pack the disk had dropped](pack-was-not-read-back.md)
 - [A page that was lost with all its notes was built on](page-lost-with-all-its-notes.md)
 - [Pages outgrew a paused standby's disk](pages-outgrew-a-standby.md)
 - [A statement that waited for a migration kept the old types](parse-took-no-locks.md)
+- [One passing answer of S3 failed a backup, or a whole turn](passing-s3-answers-failed-backups.md)
+- [After a rollback, the past was answered wrongly](past-ignored-a-rollback.md)
+- [The past missed a payment after a step of the clock](past-missed-a-step-of-the-clock.md)
+- [A bound such as {06} in a pattern was read as text](pattern-bound-was-read-as-text.md)
 - [Under `pause`, a damaged page that a query meets leaves no primary](paused-primary-meets-damage.md)
 - [Under `pause`, a primary did not mend a damaged page](paused-primary-was-not-mended.md)
 - [After CREATE INDEX CONCURRENTLY, a pipeline ran on at READ COMMITTED](pipeline-kept-the-builds-isolation.md)
+- [An encrypted repository had plain reports, and expiry by hand left no audit line](plain-reports-and-unlogged-expiry.md)
+- [A plain repository could not move to an encrypted one](plain-repository-could-not-move.md)
 - [A portal took its snapshot at its first Execute](portal-snapshot-came-late.md)
 - [A prepared statement gave new columns under their old names](prepared-columns-mislabelled.md)
+- [A prepared query of the past took today's types](prepared-query-of-the-past-took-todays-types.md)
 - [A primary that could save nothing kept its clients, or its role](primary-without-etcd-stayed.md)
 - [A promoted primary ran out of frames, for good](promoted-primary-ran-out-of-frames.md)
+- [A second repository that replaced the first lost its monthly backups](promoted-second-lost-monthly-backups.md)
 - [A statement from an old snapshot followed later migrations too](provisional-types-followed-later-migrations.md)
 - [Wrong answers and runaway statements in 0.2.1](queries.md)
 - [A simple Query committed a pipeline that awaited its Sync](query-committed-a-pipeline.md)
+- [A query that set tideline.as_of read the present](query-that-set-as-of-read-the-present.md)
 - [Five tests raced with their own set-up](races-in-set-up.md)
 - [Inside BEGIN, a row count left before its proof](receipts-left-before-their-proof.md)
+- [A record's fields lost their scale, length and domain](record-fields-lost-their-scale.md)
 - [`recover-etcd --without` left out the only node that had something](recover-etcd-left-out-a-sole-holder.md)
 - [After `recover-etcd --without`, standbys that lagged elected a primary without the holder of saved writes](recovered-record-trusted-laggards.md)
 - [A change that a full etcd refused stayed in doubt](refused-swap-stayed-in-doubt.md)
 - [Two regular expressions differed from PostgreSQL's](regular-expressions-differed.md)
+- [`REINDEX CONCURRENTLY` validated a unique index that a partition lacked](reindex-validated-an-unenforced-index.md)
+- [A released pin came back, or let a bare mount point become the second repository](released-pin-left-no-trace.md)
 - [A reload before a node had joined left it the old S3 key](reload-before-joining.md)
 - [Remedies were refused in the very state for which they were given](remedies-that-were-refused.md)
 - [At REPEATABLE READ, a key that was removed since the snapshot gives 40001](removed-key-at-repeatable-read.md)
+- [A node that was removed while it prepared a rollback made itself the primary](removed-node-finished-its-rollback.md)
 - [A removed node that recovered etcd wrote itself into the record](removed-node-recovered-etcd.md)
 - [A renamed label in stored expressions and plans (does not happen)](renamed-label.md)
 - [Renaming a type changed what a view read](renamed-type-changed-view.md)
@@ -213,17 +305,23 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [`node replace` under the same name dropped the last standby](replace-in-place-dropped-the-last-standby.md)
 - [`node replace` tried to take a living member out of etcd](replace-picks-the-wrong-etcd-member.md)
 - [`CREATE OR REPLACE VIEW` failed behind a `DROP VIEW`](replaced-view-was-dropped.md)
+- [Replica triggers did their work too often](replica-triggers-fired-too-often.md)
 - [Tests of replication failed when the machine stalled](replication-tests-and-stalls.md)
 - [Reports that said what was not so, in 0.3.0 (d8d19d6)](reports-that-were-not-so.md)
+- [`status`, the list and verification vouched for what did not restore](reports-vouched-for-broken-backups.md)
 - [The repository: what stays open, and leads that came to nothing](repository-leads-and-limits.md)
 - [Bugs in the repository](repository.md)
 - [Elections waited for a witness that etcd had not gone back, although it had never stopped](restart-waited-for-a-witness.md)
 - [A standby that had restarted and caught up could not vouch for its seat](restarted-standby-did-not-vouch.md)
+- [A restore with another `data_dir` gave an empty shard](restore-beside-another-data-dir.md)
+- [A restore ended early in silence](restore-ended-early-in-silence.md)
 - [`restore` refused a folder that had only an empty disk for its log](restore-refused-an-empty-log-disk.md)
 - [A restored shard whose first primary was lost early never archived](restored-shard-never-archived.md)
 - [A resumed FETCH read whichever cursor had its name](resumed-fetch-read-another-cursor.md)
+- [The confirmation of a resumed position was not stored](resumed-position-was-not-stored.md)
 - [A node that resynced "had never discarded anything"](resync-listed-nothing.md)
 - [A region that returned went on saving beside the one that had taken over](returned-region-went-on-saving.md)
+- [A node that was down during a rollback filled its disk as it rewound](returning-node-had-no-room-to-rewind.md)
 - [`restore --reuse` kept the stale pages of a wrong restore by 0.3.0](reuse-kept-a-wrong-restore.md)
 - [`restore --reuse` did not notice damaged log past its target](reuse-missed-damaged-log.md)
 - [A reused folder kept the old shard's notice](reused-folder-kept-a-notice.md)
@@ -231,17 +329,38 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A rewind's write that was lost some time later went unnoticed](rewind-lost-long-after.md)
 - [A rewind's write that was lost with all its notes went unnoticed](rewind-lost-with-its-notes.md)
 - [A rewrite at REPEATABLE READ lost its snapshot, and then an update](rewrite-lost-the-snapshot.md)
+- [A standby that was down through a rollback lost what its patches held](rollback-dropped-patches.md)
+- [A rollback filled a disk after its decision, and the shard stayed down](rollback-filled-its-disk.md)
+- [A rollback removed a younger slot in silence](rollback-forgot-younger-slot.md)
 - [After a rollback, sequences gave acknowledged numbers again](rollback-gave-numbers-again.md)
+- [Ctrl-C did not stop a rollback](rollback-ignored-signals.md)
 - [After `rollback --accept-data-loss` nobody led](rollback-kept-the-old-stop.md)
 - [Two ways through a rollback left no primary](rollback-left-no-primary.md)
+- [A rollback gave the numbers of an undone migration again](rollback-missed-numbers-of-open-migration.md)
+- [A return to an old history moved an unrelated sequence](rollback-moved-a-strangers-sequence.md)
 - [A rollback made a copied shard pass for the original](rollback-settled-a-copy.md)
+- [A standby that could not read etcd took a rollback for a failover](rollback-was-followed-without-etcd.md)
+- [A ROLLUP turned wrong once it had been sent with another literal](rollup-lost-its-keys-to-a-shared-shape.md)
 - [The room of a standby that may not save writes admitted them](room-of-an-ineligible-standby.md)
 - [Room that was not measured, or not kept](room-on-other-disks.md)
 - [A `rollback` that root ran left a shard that could not start](root-ran-a-rollback.md)
 - [A node that ran as root did not start while the repository hung](root-waited-for-the-repository.md)
+- [A function's lock_timeout was ignored, and COMMIT did not restart transaction_timeout](routines-kept-old-timeouts.md)
+- [Comparing a row with NULL killed the node](row-compared-with-null-killed-the-node.md)
+- [A composite parameter was read by the schema from before a migration](row-parameter-was-read-by-the-old-schema.md)
 - [A row's values landed in other fields when its table was altered during a call](row-shape-during-a-call.md)
+- [A row was rounded before it was compared](row-was-rounded-before-it-was-compared.md)
+- [ANY and NULLIF said that rows have no equality](rows-had-no-any-or-nullif.md)
+- [A fill or a rollback took gigabytes of memory](runs-were-read-all-at-once.md)
 - [Safeguards of the repository turned themselves off](safeguards-that-turned-themselves-off.md)
+- [Salvage doubled a row whose key was changed](salvage-doubled-a-row-with-a-new-key.md)
+- [Salvage's statements failed for tables that refer to each other](salvage-failed-on-mutual-keys.md)
+- [Salvage failed while a node of 0.5.0 led](salvage-failed-under-the-last-release.md)
+- [Salvage missed the rows of a truncated partition](salvage-missed-a-truncated-partition.md)
 - [Salvage missed rows that a TRUNCATE took](salvage-missed-truncated-rows.md)
+- [Salvage overwrote a later link, and left others cleared](salvage-restored-the-wrong-links.md)
+- [Salvage took names for identity](salvage-took-names-for-identity.md)
+- [A CALL that had committed was reported as cancelled](saved-call-was-reported-as-cancelled.md)
 - [A scan waited for a thread for ever](scan-waited-for-a-thread.md)
 - [Damage that a scheduled verification met did not hold expiry back](scheduled-verification-named-no-object.md)
 - [Changed tests, read by someone who had not changed them](second-reading-of-changed-tests.md)
@@ -257,14 +376,21 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Silence taken for absence](silence-taken-for-absence.md)
 - [Commands that give up history passed over the second repository](silent-second-repository.md)
 - [One file was believed on its own word](single-files.md)
+- [Slots lost their log, and passed for sound](slots-lost-their-log.md)
 - [A slow election passed for a step of the clock](slow-election-passed-for-a-clock-step.md)
 - [A slow S3 holds up `restore-point`](slow-s3-holds-a-restore-point.md)
 - [A slow or far standby never saved a write](slow-standbys-saved-nothing.md)
+- [Eleven small differences from PostgreSQL in queries](small-differences-in-queries.md)
+- [Five small differences from PostgreSQL in routines](small-differences-in-routines.md)
+- [Dead values of 2 to 4 KiB filled the disk for good](small-values-were-not-collected.md)
 - [Bugs found by comparing with PostgreSQL](sql-differential.md)
+- [A stable function in CALL, EXECUTE or ALTER TABLE saw half a transfer](stable-function-without-a-plan-saw-half-a-transfer.md)
 - [Sessions' stacks could take the last mapping](stacks-took-the-last-mapping.md)
 - [A verifier that was stopped held the next one back for 15 minutes](stale-lease-held-verification-back.md)
+- [A standby filled an old copy of the second repository](stale-second-passed-on-standbys.md)
 - [After a stall, a failed build left its index in force](stall-kept-a-failed-index.md)
 - [A drain that stalled ended no statement](stalled-drain-told-nobody.md)
+- [An expiry that stalled through a rollback deleted the new history's log](stalled-expiry-met-a-rollback.md)
 - [A stall of the primary failed its standbys' queries](stalled-primary-failed-standby-queries.md)
 - [A stall of replay let a query begin that was bound to fail](stalled-replay-let-queries-begin.md)
 - [The torture run's relays cut every link by themselves](stalling-relays.md)
@@ -273,11 +399,13 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A standby on an older disk showed fewer commits than before](standby-went-back-with-its-etcd.md)
 - [Standbys elected on a snapshot of etcd that their primary knew to be old](standbys-vouched-for-an-old-record.md)
 - [A starved standby still grew every node's pages](starved-standby-grew-all-pages.md)
+- [After a rollback, `status` gave the abandoned history's positions](status-gave-abandoned-positions.md)
 - [`status` called a range restorable that nobody had looked at](status-vouched-for-unseen-log.md)
 - [A write that was read in steps committed in part](stepped-write-committed-in-part.md)
 - [Leads on storage that cost no data](storage-leads.md)
 - [Clients that never log in, or vanish](strangers.md)
 - [A subquery drew from a sequence after the sort](subquery-drew-after-the-sort.md)
+- [A subscription stopped without a conflict](subscription-stopped-without-conflict.md)
 - [Statements reported success and did nothing](success-without-effect.md)
 - [`node replace` overwrote the old node's own secret with the shard's](successor-lost-its-own-secret.md)
 - [With few descriptors, superusers found no connection](superusers-found-no-connection.md)
@@ -293,11 +421,15 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [The wrong repository, and the wrong node's settings](the-wrong-repository.md)
 - [Over TLS, psycopg waited for ever for the end of some answers](tls-answer-hung-drivers.md)
 - [Bugs found by the torture run](torture.md)
+- [A read-only transaction showed an unsaved payment](transaction-id-made-reads-provisional.md)
 - [Clocks that were over a week behind gave a wrong restore](two-clocks-a-week-behind.md)
 - [After the upgrade from 0.2.1, two constraints shared a name](two-constraints-one-name.md)
+- [Two publications dropped a partitioned table's updates](two-publications-dropped-updates.md)
 - [Bugs in trees and transactions](txn.md)
+- [A winner that lacked pages kept a whole node from leading](unfilled-winner-blocked-whole-node.md)
 - [After an unfinished restore the new shard started empty](unfinished-restore-empty-shard.md)
 - [A UNION without a select list always gave a row](union-without-columns.md)
+- [An unlogged partition was published](unlogged-partition-was-published.md)
 - [A node that stopped before it had noted its archive did not mend it](unnoted-archive-was-not-mended.md)
 - [What could not be read counted as absent](unreadable-counted-as-absent.md)
 - [A sector that gave EIO was never mended](unreadable-sectors.md)
