@@ -7,6 +7,7 @@
 #include "cli/restore.h"
 #include "cli/shard_link.h"
 #include "cli/status.h"
+#include "log/data_folder.h"
 
 namespace tideline::cli {
 namespace {
@@ -89,7 +90,7 @@ Result<> create(const LocalShard& shard, const UpFlags& flags) {
     // A lone node is a copy to read from, and should not begin with a backup.
     if (flags.node_count() > 1) TRY(pass_on_schedule(TRY(Config::from_overrides(settings)), first_data));
     TRY(replace_file(shard.dir() / kOriginFile, flags.origin()));
-  } else if (path_exists(first_data)) {
+  } else if (path_exists(first_data / data_folder::kControl)) {
     return fail(ErrorCode::kExists, "{} is left from something else; remove it, or choose another --dir",
                 first_data.string());
   }

@@ -488,7 +488,8 @@ class InterruptedAfterItsCut : public Rewind {
   void SetUp() override {
     diverge();
     {
-      const ArmedFault stop("pages.write", [] { return fail(ErrorCode::kIo, "stopped here"); });
+      // The primary's writer meets this fault too, and any other error would end the process.
+      const ArmedFault stop("pages.write", [] { return fail(ErrorCode::kDiskFull, "stopped here"); });
       ASSERT_FALSE(repair(old_, next_, progress_, {.starved = true}));
     }
     old_.close();

@@ -41,7 +41,8 @@ TEST_F(MemoryTest, RefusesEachKindOfLargeStatement) {
            "SELECT " + listed("length((SELECT m FROM big))", 60),
            "SELECT " + listed("length(max(m) FILTER (WHERE id > -@))", 60) + " FROM big",
            "SELECT " + listed("length(string_agg(m, '@'))", 60) + " FROM t",
-           "SELECT " + listed("length(max(m) OVER (ROWS UNBOUNDED PRECEDING))", 60) + " FROM big",
+           "SELECT " + listed("length(max(m) FILTER (WHERE id > -@) OVER (ROWS UNBOUNDED PRECEDING))", 60) +
+               " FROM big",
            "SELECT " + listed("length(json_agg(m || '@')::text)", 60) + " FROM t",
            "SELECT " + listed("length(string_to_table(m, ',@'))", 60) + " FROM big",
            std::string("SELECT cardinality(array_sort(array_fill(NULL::int, ARRAY[8000000])))"),
