@@ -1,9 +1,11 @@
 #include "node/roles/follower.h"
 
 #include "base/logging.h"
+#include "log/tightest_disk.h"
 #include "node/archiving/archive_deputy.h"
 #include "node/common/time_limit.h"
 #include "node/common/waiting.h"
+#include "node/parts/missing_volume.h"
 #include "node/peers/standbys.h"
 #include "node/roles/copies.h"
 #include "node/roles/page_sources.h"
@@ -23,6 +25,7 @@ constexpr Duration kLagSampleGap = 20ms;
 constexpr Duration kNoticeTime = 30ms;
 constexpr Duration kDamageCheckGap = 500ms;
 constexpr std::uint64_t kLeastLeadBytes = 64 * kMiB;  // Of the log over replay. Less would leave links idle.
+constexpr std::uint64_t kSlightLagBytes = 16 * kMiB;
 constexpr Duration kTurnGap = 50ms;
 constexpr Duration kLongestCensus = 5min;
 constexpr Duration kLongestStuckReplay = 5s;
@@ -47,6 +50,7 @@ class Follower {
     if (outcome) outcome = stream();
     if (outcome && by_pages_ && !receiver_->failure() && !turn_.stop.stop_requested())
       outcome = copy_and_stream();
+    if (outcome && caught_up_for_resync_ && !turn_.stop.stop_requested()) outcome = resync_and_stream();
     disconnect();                           // The receiver's threads use the instance.
     storage_.discarded_rows.await_pages();  // It may lead next.
     if (Result<> well = service_.check_instance(); !well) outcome = well;
@@ -134,6 +138,13 @@ class Follower {
     return stream();
   }
 
+  Result<> resync_and_stream() {
+    disconnect();
+    parting_.streamed = false;
+    TRY(prepare());
+    return stream();
+  }
+
   void disconnect() {
     if (receiver_) lost_ = receiver_->failure();
     receiver_.reset();
@@ -205,8 +216,22 @@ class Follower {
 
   RepairFacts facts() const {
     RepairFacts facts = repair_facts(config_, storage_, *links_.records.known(), primary_);
-    facts.resync = repairs_.resync_wanted;
+    if (!resync_waits()) facts.resync = repairs_.resync_wanted;
     return facts;
+  }
+
+  bool resync_waits() const { return catches_up_first_ && repairs_.resync_wanted == ResyncCause::kAsked; }
+
+  // A sound node fetches all the log that it missed, and can delete none of it during a resync.
+  bool must_catch_up_before_resync() const {
+    if (repairs_.resync_wanted != ResyncCause::kAsked || caught_up_for_resync_) return false;
+    const RepairPlan unasked =
+        plan_repair(repair_facts(config_, storage_, *links_.records.known(), primary_));
+    if (unasked.pages != PagesToCopy::kNone || !require_volumes(storage_.control())) return false;
+    const auto disk = tightest_disk(config_.data_dir, LogOptions().reserve_bytes);
+    // The rest is for the pages that this log adds, and for the log that is yet to come.
+    const std::uint64_t room = disk ? disk->free_bytes / 4 : 0;
+    return primary_.log_end.bytes_since(unasked.fork) > std::max(room, kSlightLagBytes);
   }
 
   // A rollback takes a timeline of its own before its election, and only the record tells it from a failover.
@@ -229,6 +254,7 @@ class Follower {
     if (may_have_missed_rollback() &&
         !links_.records.refresh(TimeLimit(config_.failover_timeout / 4, turn_.stop).token()))
       TRY(read_record_without_clients());
+    catches_up_first_ = must_catch_up_before_resync();
     const bool record_is_current = links_.records.known()->claimed.number >= turn_.timeline.number;
     const RepairPlan plan = plan_repair(facts());
     if (plan.pages != PagesToCopy::kDiverged || record_is_current) return plan;
@@ -387,7 +413,9 @@ class Follower {
 
   Result<> stream() {
     TRY(fault_point("follow.before_stream"));
-    if (standing_.view().serving()) {
+    if (resync_waits()) {
+      service_.shut_clients_out(NodeState::kCatchingUp, following() + ", to catch up before its resync");
+    } else if (standing_.view().serving()) {
       standing_.set_reason(following());
       serving_ = true;
     } else {
@@ -423,7 +451,7 @@ class Follower {
     const auto archiving = offer_to_archive(storage_, links_, links_.repo);
     service_.clients->hold_logins({});
     if (!serving_) outcome = catch_up(ended.token());
-    if (outcome) wait_for_trouble(ended.token());
+    if (outcome && serving_) wait_for_trouble(ended.token());
 
     // An election may follow. Clients that look for a primary would meanwhile go round all nodes, and
     // pay for a login on each.
@@ -496,6 +524,10 @@ class Follower {
       saved.note(now(), receiver_->primary().saved);
       if (!replayed.wait(std::max(least, saved.since(now() - kCurrentWithin)), now() + kLagSampleGap, stop))
         continue;
+      if (resync_waits()) {
+        caught_up_for_resync_ = true;
+        break;
+      }
       const Lsn reached = replayed.get();
       if (instance.replayer().consistent() && TRY(instance.ready_for_clients())) {
         serving_ = true;
@@ -573,6 +605,8 @@ class Follower {
   bool cache_is_cold_ = service_.instance() == nullptr;  // A warm one is worth more than a copy saves.
   bool primary_is_damaged_ = false;  // It had no sound copy of a page that the last repair asked for.
   bool primary_has_origin_ = false;
+  bool catches_up_first_ = false;
+  bool caught_up_for_resync_ = false;
   Lsn leader_replayed_;
   Instant leader_moved_at_ = now();
   std::optional<RepairPlan> by_pages_;

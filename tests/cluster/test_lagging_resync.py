@@ -1,12 +1,10 @@
-"""Open bugs of resyncs. Mounting takes root."""
+"""A standby that lags far catches up before its resync. Mounting takes root."""
 
 import shutil
 
 from harness import PROGRAM, STEADY, eventually
-from known_issues import known_issue, shows_the_bug
 
 
-@known_issue("a sound standby fetches all the log that it missed, and deletes none during a resync")
 def test_a_resync_does_not_fill_the_disk_with_missed_log(mount, folder, new_shard, spawn):
     disk = mount(folder / "disk", "-t", "tmpfs", "-o", "size=96m", "tmpfs")
     shard = new_shard().up(settings=[STEADY, f"n3.data_dir={disk}/data", "redo_time=1s"])
@@ -23,5 +21,6 @@ def test_a_resync_does_not_fill_the_disk_with_missed_log(mount, folder, new_shar
         return shard.node("n3")["state"] == "resyncing" and shutil.disk_usage(disk).free < 12 << 20
 
     outcome = eventually("it ends", lambda: "full" if is_full() else command.poll() is not None)
-    with shows_the_bug():
-        assert outcome != "full"
+    assert outcome != "full"
+    assert command.returncode == 0
+    assert shard.node("n3")["last_rejoin"]["method"] == "resync"
