@@ -83,6 +83,27 @@ TEST_F(AdminServerTest, LongWorkReportsProgressAndStopsWhenTheCallerLeaves) {
   endless_stopped_.wait();
 }
 
+TEST(AdminServer, AHangUpIsNoticedWithoutAnotherWrite) {
+  std::stop_source leave;
+  std::atomic<int> reports = 0;
+  std::latch stopped{1};
+  Routes routes;
+  routes.operations["endless"] = {[&](const Json&, const std::stop_token& stop) -> Result<Json> {
+                                    sleep_for(1h, stop);
+                                    stopped.count_down();
+                                    return Json();
+                                  },
+                                  [&] {
+                                    ++reports;
+                                    leave.request_stop();
+                                    return Progress{"working", 1, 2};
+                                  }};
+  const auto server = Server::start({.listen = {"127.0.0.1", 0}, .admin_token = "admin"}, routes).value();
+  EXPECT_FALSE(call(server->address(), {"admin"}, "endless", Json::object(), {.stop = leave.get_token()}));
+  stopped.wait();
+  EXPECT_EQ(reports, 1);
+}
+
 TEST_F(AdminServerTest, SurvivesMalformedAndOversizedRequests) {
   const std::string head = "POST /v1/echo HTTP/1.1\r\nAuthorization: Bearer admin\r\n";
   EXPECT_THAT(exchange("nonsense\r\n\r\n"), StartsWith("HTTP/1.1 400"));

@@ -17,6 +17,7 @@ constexpr std::size_t kMaxConnections = 128;  // Of those that have shown a toke
 constexpr std::uint64_t kLongestRequestBytes = 64 * kKiB;
 constexpr Duration kRequestLimit = 10s;
 constexpr Duration kProgressInterval = 200ms;
+constexpr Duration kListeningTime = 5ms;
 constexpr const char* kAnswerType = "application/x-ndjson";
 constexpr const char* kAccessHeader = "Access";  // Ours alone, since sift() drops a client's.
 
@@ -62,6 +63,22 @@ Result<Json> run(const Operation& operation, const std::string& body, const std:
   return fail(ErrorCode::kInvalid, "malformed arguments: {}", error.what());
 }
 
+// A read shows a hang-up at once. Of the writes, only the second after it fails.
+class CallerStream : public HttpStream {
+ public:
+  CallerStream(tideline::Stream& stream, Limits limits) : HttpStream(stream, limits), caller_(stream) {}
+
+  // Asked only while an answer is streamed, so after the whole request was read.
+  [[nodiscard]] bool is_writable() const override {
+    std::array<char, 64> surplus{};
+    const auto heard = caller_.read_some(surplus, now() + kListeningTime);
+    return HttpStream::is_writable() && (heard || heard.error().code == ErrorCode::kTimeout);
+  }
+
+ private:
+  tideline::Stream& caller_;
+};
+
 bool run_with_progress(const Operation& operation, const std::string& body, httplib::DataSink& sink) {
   const auto send = [&](const std::string& line) { return sink.write(line.data(), line.size()); };
   Result<Json> outcome;
@@ -70,7 +87,10 @@ bool run_with_progress(const Operation& operation, const std::string& body, http
     outcome = run(operation, body, stop);
     finished.request_stop();
   });
-  while (sleep_for(kProgressInterval, finished.get_token())) {
+  for (Instant due = now() + kProgressInterval; !finished.stop_requested();) {
+    if (!sink.is_writable()) return false;  // This paces the loop.
+    if (now() < due) continue;
+    due = now() + kProgressInterval;
     const Progress seen = operation.progress();
     const Json fields = {{"phase", seen.phase}, {"done", seen.done_bytes}, {"total", seen.total_bytes}};
     if (!send(line_of({{"progress", fields}}))) return false;
@@ -207,7 +227,7 @@ class ThreadedServer : public Server {
     Stream& stream = *connection.stream;
     const Instant deadline = now() + kRequestLimit;
     if (options_.tls) TRY(stream.start_tls_server(*options_.tls, deadline));
-    HttpStream http(stream, {kRequestLimit, deadline, kLongestRequestBytes});
+    CallerStream http(stream, {kRequestLimit, deadline, kLongestRequestBytes});
     Head head = sift(TRY(http.read_head()));
     const Access access = access_for(head.authorization);
     if (access != Access::kNone) {
