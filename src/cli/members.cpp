@@ -1,6 +1,7 @@
 // `tideline node ...`. In a local shard these also start and stop the process.
 #include "cli/commands.h"
 #include "cli/failover.h"
+#include "cli/older_nodes.h"
 #include "cli/output.h"
 #include "cli/own_etcd.h"
 #include "cli/shard_kit.h"
@@ -156,7 +157,9 @@ class Membership {
   Result<> set_barred(const std::string& name, bool barred) {
     const Survey survey = link_.survey();
     TRY(survey.require_member(name));
-    TRY(link_.call(TRY(best_to_ask(survey)), "member.bar",
+    const Member asked = TRY(best_to_ask(survey));
+    if (barred && !flags_.accept_one_copy) TRY(check_copies_for_older_node(survey, asked.name, name));
+    TRY(link_.call(asked, "member.bar",
                    {{"name", name}, {"barred", barred}, {"accept_one_copy", flags_.accept_one_copy}}));
     fmt::print("{} {}.\n", name, barred ? "will neither lead nor save writes" : "may lead and save writes");
     return {};
@@ -292,7 +295,10 @@ class Membership {
   }
 
   Result<> release(const std::string& name) {
-    TRY(link_.call_with_progress(TRY(best_to_ask(link_.survey())), "member.remove",
+    const Survey survey = link_.survey();
+    const Member asked = TRY(best_to_ask(survey));
+    if (!flags_.accept_one_copy) TRY(check_copies_for_older_node(survey, asked.name, name));
+    TRY(link_.call_with_progress(asked, "member.remove",
                                  {{"name", name}, {"accept_one_copy", flags_.accept_one_copy}}));
     TRY(remember_members(flags_.shard, link_));
     const auto& local = link_.local();

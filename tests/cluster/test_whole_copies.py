@@ -15,6 +15,19 @@ def test_the_last_standby_goes_only_with_the_flag(new_shard):
     shard.sql(Payments.TABLE)
 
 
+def test_the_command_guards_nodes_of_the_last_release(new_shard):
+    with harness.running_release("0.5.0"):
+        shard = new_shard().up(settings=[harness.STEADY])
+    shard.sql(Payments.TABLE)
+    shard.await_replay()
+    shard.run("resync", "n2")
+    shard.kill("n3")
+    for command in ("node remove n2", "node bar n2", "node replace n2 n2", "resync n2"):
+        assert "all the data" in shard.refusal(*command.split())
+    shard.run("node", "remove", "n3")
+    shard.run("node", "remove", "n2", "--accept-one-copy")
+
+
 def test_a_node_that_has_yet_to_copy_the_data_is_no_copy(new_shard, spawn):
     shard = new_shard().up(standbys=1, settings=[harness.STEADY])
     stuck = {"TIDELINE_FAULTS": "follow.before_stream=sleep:600000"}
