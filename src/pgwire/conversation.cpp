@@ -61,6 +61,8 @@ void Conversation::run(sql::Engine& engine, const sql::Login& login) {
   auto connected = engine.connect(login, *this);
   if (!connected) {
     connected.error().severity = "FATAL";
+    // libpq tries its next host only if this comes before AuthenticationOk, which is still in the buffer.
+    if (connected.error().sqlstate == sql::sqlstate::kCannotConnectNow) replies_.clear();
     link_.send_farewell(connected.error());
     return;
   }

@@ -132,10 +132,11 @@ Outcome<sql::Role> authenticate(Link& link, sql::Engine& engine, const std::stri
     return fatal(kInvalidPassword, fmt::format("password authentication failed for user \"{}\"", user));
   }
   const std::string proof = TRY(in_login(verdict));
+  // Before kOk, after which libpq would not try its next host.
+  if (!role.can_login) TRY(engine.prove_refusal());
   link.replies().authentication(AuthenticationStep::kProof, proof);
   link.replies().authentication(AuthenticationStep::kOk);
   if (!role.can_login) {
-    TRY(engine.prove_refusal());
     return fatal(kInvalidAuthorization, fmt::format("role \"{}\" is not permitted to log in", user));
   }
   return role;

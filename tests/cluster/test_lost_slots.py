@@ -83,3 +83,16 @@ def test_a_standby_without_a_primary_refuses_replication_logins(steady_shard):
     steady_shard.kill("n1")
     with pytest.raises(psycopg2.OperationalError, match="no primary answers"), replication(standby):
         pass
+
+
+def test_a_consumer_goes_on_from_a_standby_without_a_primary_to_its_next_host(steady_shard):
+    steady_shard.await_replay()
+    standby = steady_shard.conninfo("n2")
+    ports = [psycopg2.extensions.parse_dsn(steady_shard.conninfo(name))["port"] for name in ("n2", "n3")]
+    steady_shard.run("pause")
+    steady_shard.kill("n1")
+    with (
+        pytest.raises(psycopg2.OperationalError, match="(?s)node n2 serves no .*node n3 serves no "),
+        replication(standby, host="127.0.0.1,127.0.0.1", port=",".join(ports), connect_timeout=60),
+    ):
+        pass
