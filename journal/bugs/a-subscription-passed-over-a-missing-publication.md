@@ -15,3 +15,6 @@ A notice with code 55000 now ends the stream before anything later is stored. Th
 The cost: a sender looks at the catalog once for each batch of log. It also warns where nothing was missed, if a publication was dropped and created in two transactions while the consumer lagged. Publications that 0.5.0 made count as having always existed.
 
 The test is `test_a_commit_while_the_publication_is_missing_stops_it` in `tests/cluster/test_subscription_gaps.py`.
+
+The check of this fix found two mistakes in it. The creation of a slot counted as written rows, which stopped a subscription for nothing. And a table that joined a new publication later in its transaction left a gap, so each such statement now dates it again.
+Their tests are in `tests/cluster/test_subscription_set_ups.py`.

@@ -9,10 +9,11 @@
 namespace tideline::changes {
 namespace {
 
-bool wrote_rows(ByteView encoded) {
+bool wrote_rows(ByteView encoded, std::uint32_t ignored_tree_serial) {
   const auto summary = sql::must(txn::CommitSummary::decode(encoded));
-  const auto is_row = [](const txn::CommitSummary::Write& write) {
-    return write.tree_serial != 0 && write.operation != txn::Operation::kCreateTree &&
+  const auto is_row = [&](const txn::CommitSummary::Write& write) {
+    return write.tree_serial != 0 && write.tree_serial != ignored_tree_serial &&
+           write.operation != txn::Operation::kCreateTree &&
            !txn::is_catalog_tree(make_tree_id(write.tree_serial, 0));
   };
   return !summary.names_every_tree || std::ranges::any_of(summary.writes, is_row) ||
@@ -32,8 +33,9 @@ class ChangeDecoder::State {
   [[nodiscard]] Lsn position() const { return marks_.back().position; }
   [[nodiscard]] Lsn timeline_start() const { return timeline_start_; }
 
-  void watch_commits(Lsn until, std::function<void()> on_meeting) {
+  void watch_commits(Lsn until, std::uint32_t ignored_tree_serial, std::function<void()> on_meeting) {
     watched_until_ = until;
+    ignored_tree_serial_ = ignored_tree_serial;
     on_watched_ = std::move(on_meeting);
   }
 
@@ -94,7 +96,8 @@ class ChangeDecoder::State {
     const CommitPayload payload = sql::must(CommitPayload::decode(record.payload));
     // Begin and Commit announce the record's start, so a consumer that is past that has the commit.
     const bool is_new = record.start >= options_.confirmed;
-    if (is_new && record.end <= watched_until_ && wrote_rows(payload.summary)) on_watched_();
+    if (is_new && record.end <= watched_until_ && wrote_rows(payload.summary, ignored_tree_serial_))
+      on_watched_();
     const auto entry = open_.find(txn::TransactionId{payload.transaction});
     if (entry == open_.end()) return;
     if (is_new && !options_.publications.empty()) {
@@ -128,6 +131,7 @@ class ChangeDecoder::State {
   std::vector<Mark> marks_;
   Lsn timeline_start_;
   Lsn watched_until_;
+  std::uint32_t ignored_tree_serial_ = 0;
   std::function<void()> on_watched_;
 };
 
@@ -137,8 +141,9 @@ ChangeDecoder::ChangeDecoder(sql::Services& services, const sql::FormatContext& 
 ChangeDecoder::~ChangeDecoder() = default;
 
 void ChangeDecoder::feed(ByteView records, const MessageSink& sink) { state_->feed(records, sink); }
-void ChangeDecoder::watch_commits(Lsn until, std::function<void()> on_meeting) {
-  state_->watch_commits(until, std::move(on_meeting));
+void ChangeDecoder::watch_commits(Lsn until, std::uint32_t ignored_tree_serial,
+                                  std::function<void()> on_meeting) {
+  state_->watch_commits(until, ignored_tree_serial, std::move(on_meeting));
 }
 Lsn ChangeDecoder::position() const { return state_->position(); }
 Lsn ChangeDecoder::timeline_start() const { return state_->timeline_start(); }

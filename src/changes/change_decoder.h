@@ -44,7 +44,7 @@ class ChangeDecoder {
   // node must have replayed them, since the descriptions of tables are read from its pages.
   void feed(ByteView records, const MessageSink& sink);
   // Has feed() call `on_meeting` before each commit that wrote rows and ends by `until`, published or not.
-  void watch_commits(Lsn until, std::function<void()> on_meeting);
+  void watch_commits(Lsn until, std::uint32_t ignored_tree_serial, std::function<void()> on_meeting);
   // Every commit up to here has gone to the sink, so a keepalive may report it.
   [[nodiscard]] Lsn position() const;
   // That of the last timeline that began in the log that it was fed, or zero.

@@ -3,6 +3,7 @@
 #include "changes/change_decoder.h"
 #include "changes/message.h"
 #include "sql/catalog/publications.h"
+#include "sql/catalog/slot_tree.h"
 #include "sql/exec/runtime.h"
 
 namespace tideline::changes {
@@ -77,7 +78,8 @@ class StreamSender {
       const sql::Publication* found = sql::find_publication(*catalog, name);
       youngest = std::max(youngest, {found != nullptr ? Lsn(found->named_at) : Lsn::max(), name});
     }
-    decoder_.watch_commits(youngest.first, [this, name = youngest.second] {
+    const std::optional<TreeId> slots = must(sql::find_slot_tree(brief, must(brief.latest_snapshot())));
+    decoder_.watch_commits(youngest.first, slots ? serial_of(*slots) : 0, [this, name = youngest.second] {
       if (std::erase(unreported_, name) == 0) return;
       session_.warn(sql::sqlstate::kNotInPrerequisiteState,
                     fmt::format("publication \"{}\" is missing, or newer than some changes", name));

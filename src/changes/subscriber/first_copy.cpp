@@ -106,7 +106,8 @@ class Copier {
 
   // PostgreSQL reads a table's present files and partitions, even under a snapshot that knows others.
   void lock_as_in_snapshot(const TableToCopy& table) {
-    link_.query("LOCK TABLE " + quoted_name(table.name) + " IN ACCESS SHARE MODE");
+    // LOCK TABLE would need the right to read every column.
+    link_.query("SELECT FROM " + quoted_name(table.name) + " LIMIT 0");
     const std::string differences = fmt::format(
         "WITH RECURSIVE past (oid, file) AS ("
         " SELECT c.oid, relfilenode FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"

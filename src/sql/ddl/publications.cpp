@@ -308,6 +308,7 @@ void alter(SchemaChange& change, const Node& node) {
     add_objects(change, publication, objects);
   }
   require_whole_partitioned_tables(change.catalog(), publication);
+  date_name(change, publication);  // If it is new, its tables are locked only now.
   change.save(publication);
 }
 
