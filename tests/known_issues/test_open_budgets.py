@@ -1,0 +1,136 @@
+"""Open bugs in which sessions take memory, space or processor time without a bound."""
+
+import contextlib
+import re
+import select
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+from consumers import OPTIONS, replication
+from harness import connect
+from known_issues import known_issue, shows_the_bug
+from psycopg2.extras import StopReplication
+
+BUDGET_MIB = 64
+ALLOWED_MIB = 3 * BUDGET_MIB  # With the cache, and as much slack.
+
+
+@pytest.fixture
+def small_node(new_shard):
+    return new_shard().up(standbys=0, settings=[f"query_memory={BUDGET_MIB}MiB"])
+
+
+def most_memory_mib(node):
+    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node.pid('n1')}/status").read_text())[1]) // 1024
+
+
+def processor_ticks(node):
+    user, system = Path(f"/proc/{node.pid('n1')}/stat").read_text().rsplit(")")[1].split()[11:13]
+    return int(user) + int(system)
+
+
+def create_partitioned(node, table, partitions):
+    columns = ", ".join(f"attribute_{n} text" for n in range(20))
+    with connect(node.conninfo(), autocommit=True) as session:
+        session.execute(f"CREATE TABLE {table} (day int PRIMARY KEY, {columns}) PARTITION BY LIST (day)")
+        for day in range(partitions):
+            session.execute(f"CREATE TABLE {table}_{day} PARTITION OF {table} FOR VALUES IN ({day})")
+
+
+def stop_at_commit(message):
+    if message.payload[:1] == b"C":
+        raise StopReplication
+
+
+@known_issue("no budget counts the buffers of a stream of changes")
+def test_consumers_of_a_large_row_stay_within_query_memory(small_node):
+    small_node.sql("CREATE TABLE claims (id int PRIMARY KEY, body text)")
+    small_node.sql("CREATE PUBLICATION feed FOR ALL TABLES")
+    slots = [f"slot_{n}" for n in range(10)]
+    for slot in slots:
+        small_node.sql(f"SELECT pg_create_logical_replication_slot('{slot}', 'pgoutput')")
+    before = most_memory_mib(small_node)
+    small_node.sql("INSERT INTO claims VALUES (1, repeat('x', 8000000))")
+    with contextlib.ExitStack() as consumers:
+        cursors = {slot: consumers.enter_context(replication(small_node.conninfo())) for slot in slots}
+        for slot, cursor in cursors.items():
+            cursor.start_replication(slot, options=OPTIONS)
+        for cursor in cursors.values():
+            with pytest.raises(StopReplication):
+                cursor.consume_stream(stop_at_commit)
+    with shows_the_bug():
+        assert most_memory_mib(small_node) - before <= ALLOWED_MIB
+
+
+@known_issue("an idle session keeps a catalog of its own, which no budget counts")
+def test_idle_sessions_stay_within_query_memory(small_node):
+    create_partitioned(small_node, "entries", 300)
+    before, conninfo = most_memory_mib(small_node), small_node.conninfo()
+    with contextlib.ExitStack() as pool, contextlib.suppress(psycopg.errors.OutOfMemory):
+        for _ in range(300):
+            session = pool.enter_context(connect(conninfo, autocommit=True))
+            session.execute("CREATE TEMP TABLE due ON COMMIT DROP AS SELECT day FROM entries WHERE day = 5")
+    with shows_the_bug():
+        assert most_memory_mib(small_node) - before <= ALLOWED_MIB
+
+
+@known_issue("no budget counts the states of a user's aggregate")
+def test_an_aggregates_states_stay_within_query_memory(small_node):
+    small_node.sql("""CREATE FUNCTION glue(text, text) RETURNS text LANGUAGE sql STRICT AS 'SELECT $1 || $2';
+        CREATE AGGREGATE joined(text) (SFUNC = glue, STYPE = text)""")
+    before = most_memory_mib(small_node)
+    with contextlib.suppress(psycopg.errors.OutOfMemory):
+        small_node.sql("""SELECT sum(length(lines)) FROM (SELECT joined(lpad(n::text, 1000)) AS lines
+            FROM generate_series(1, 400000) n GROUP BY n % 40000) statements""")
+    with shows_the_bug():
+        assert most_memory_mib(small_node) - before <= ALLOWED_MIB
+
+
+@known_issue("bulk updates leave old row versions faster than they are cleaned up")
+def test_the_pages_of_a_table_level_off_under_bulk_updates(lone_node):
+    table_mib, conninfo = 15, lone_node.conninfo()
+    lone_node.sql("""CREATE TABLE accounts (id int PRIMARY KEY, note text);
+        INSERT INTO accounts SELECT n, '' FROM generate_series(0, 99999) n""")
+
+    def update_a_quarter(first):
+        update = "UPDATE accounts SET note = repeat(md5(random()::text), 4) WHERE id >= %s AND id < %s"
+        with connect(conninfo, autocommit=True) as session:
+            for _ in range(15):
+                session.execute(update, [first, first + 25000])
+
+    with ThreadPoolExecutor(4) as clients:
+        list(clients.map(update_a_quarter, range(0, 100000, 25000)))
+    lone_node.run("cluster", "stop", "n1")
+    size = sum(file.stat().st_blocks * 512 for file in lone_node.dir.glob("n1/pages/*.pages"))
+    with shows_the_bug():
+        assert size >> 20 <= 8 * table_mib
+
+
+@known_issue("ADD COLUMN loads the whole catalog again for each partition")
+def test_the_work_of_a_new_column_is_linear_in_the_partitions(lone_node):
+    def ticks_for(partitions):
+        create_partitioned(lone_node, f"by_{partitions}", partitions)
+        before = processor_ticks(lone_node)
+        lone_node.sql(f"ALTER TABLE by_{partitions} ADD COLUMN memo text")
+        return processor_ticks(lone_node) - before + 1
+
+    few, many = ticks_for(75), ticks_for(450)
+    with shows_the_bug():
+        assert many / 450 <= 2 * few / 75
+
+
+@known_issue("nothing stops the binding of a deeply nested ROW((c).*)")
+def test_a_timeout_ends_a_query_of_nested_stars(lone_node):
+    fields, value = ", ".join(f"f{n} int" for n in range(40)), "c"
+    lone_node.sql(f"CREATE TYPE wide AS ({fields}); CREATE TABLE t (c wide)")
+    for _ in range(7):
+        value = f"ROW(({value}).*)::wide"
+    with contextlib.closing(connect(lone_node.conninfo(), autocommit=True)) as session:
+        session.execute("SET statement_timeout = '100ms'")
+        session.pgconn.send_query(f"SELECT {value} FROM t".encode())
+        answered, _, _ = select.select([session], [], [], 3)
+        lone_node.kill("n1")  # A clean stop would wait for the query.
+    with shows_the_bug():
+        assert answered
