@@ -80,6 +80,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A lost disk could not be cloned onto an equal one](clone-did-not-fit-an-equal-disk.md)
 - [An election waited for an operator, though no saved write was lost with the primary's disk](closed-primary-lost-its-disk.md)
 - [Three commands could each leave one whole copy](commands-left-one-whole-copy.md)
+- [Nothing guarded the second copy during an upgrade](commands-trusted-an-older-primary.md)
 - [A payment committed after its client was told that nothing was in doubt](commit-after-08006.md)
 - [A commit was sent again past its own position](commit-sent-past-its-position.md)
 - [A condition is evaluated on other rows than in PostgreSQL](conditions-on-other-rows.md)
@@ -320,6 +321,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A resumed FETCH read whichever cursor had its name](resumed-fetch-read-another-cursor.md)
 - [The confirmation of a resumed position was not stored](resumed-position-was-not-stored.md)
 - [A node that resynced "had never discarded anything"](resync-listed-nothing.md)
+- [The resync of a lagging node filled its disk](resync-of-a-lagging-node-filled-its-disk.md)
 - [A region that returned went on saving beside the one that had taken over](returned-region-went-on-saving.md)
 - [A node that was down during a rollback filled its disk as it rewound](returning-node-had-no-room-to-rewind.md)
 - [`restore --reuse` kept the stale pages of a wrong restore by 0.3.0](reuse-kept-a-wrong-restore.md)
@@ -338,6 +340,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Two ways through a rollback left no primary](rollback-left-no-primary.md)
 - [A rollback gave the numbers of an undone migration again](rollback-missed-numbers-of-open-migration.md)
 - [A return to an old history moved an unrelated sequence](rollback-moved-a-strangers-sequence.md)
+- [A quick rollback outran its signal](rollback-outran-its-signal.md)
 - [A rollback made a copied shard pass for the original](rollback-settled-a-copy.md)
 - [A standby that could not read etcd took a rollback for a failover](rollback-was-followed-without-etcd.md)
 - [A ROLLUP turned wrong once it had been sent with another literal](rollup-lost-its-keys-to-a-shared-shape.md)
