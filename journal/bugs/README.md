@@ -13,6 +13,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A default partition took a newer sibling's row](a-default-partition-took-a-siblings-row.md)
 - [A deferred key was checked in the turn of its row's first write](a-deferred-key-was-checked-too-early.md)
 - [A first copy hung the PostgreSQL that it moved from](a-first-copy-hung-its-publisher.md)
+- [A first copy needed the right to every column](a-first-copy-needed-every-column.md)
 - [A fresh copy of the repository passed for it](a-fresh-copy-of-the-repository.md)
 - [A node with a full disk freed its log, and then took an old copy of the repository](a-full-disk-forgot-the-count.md)
 - [A generated column was filled from the previous row](a-generated-column-read-the-previous-row.md)
