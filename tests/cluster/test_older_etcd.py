@@ -1,5 +1,6 @@
 """etcd goes back in time, by a lost disk or a snapshot, while all who know better are down."""
 
+import json
 import os
 import re
 import shutil
@@ -57,7 +58,16 @@ def copy_machine(machines, node, target):
 
 def snapshot_etcd(shard):
     """Returns once the primary has seen that etcd kept the record through that restart."""
-    log = shard.dir / f"{shard.primary()}.log"
+    primary, status = shard.primary(), shard.status()
+    log = shard.dir / f"{primary}.log"
+
+    def is_settled():
+        """Else the primary stores one more record, from which the standbys know that the snapshot is old."""
+        record = json.loads((shard.dir / primary / "shard.json").read_text())["record"]
+        names_all = len(record["incarnations"]) == len(status["nodes"])
+        return record.get("confirmed") and names_all and record["sync_set"] == status["sync_set"]
+
+    eventually("the record names every member's process", is_settled)
     shard.run("cluster", "stop", "etcd")
     shutil.copytree(shard.dir / "etcd", shard.dir / "snapshot")
     before = log.read_text().count("etcd.noted")
