@@ -76,7 +76,8 @@ def test_nodes_with_different_peer_secrets_refuse_each_other_until_all_have_the_
     assert machines.sql("SELECT count(*) FROM t", node="n3") == [(2,)]
 
 
-def test_a_repository_moves_to_another_place_and_key(folder, machines, new_shard):
+@pytest.mark.parametrize("old_one", ["there", "gone"])
+def test_a_repository_moves_to_another_place_and_key(folder, machines, new_shard, old_one):
     ledger(machines).run("backup", "create")
     key, place = folder / "new-key", folder / "new-repo"
     key.touch(0o600)
@@ -87,11 +88,14 @@ def test_a_repository_moves_to_another_place_and_key(folder, machines, new_shard
     for node in reversed(NODES):
         machines.restart_with_new_settings(node)
     assert "second_repo" in machines.refusal("backup", "init")
-    shutil.rmtree(folder / "repo")
-    machines.run("backup", "init")
+    if old_one == "gone":
+        shutil.rmtree(folder / "repo")
+    machines.run("backup", "init", *(["--without-repository"] if old_one == "there" else []))
     machines.run("backup", "create")
     machines.sql("INSERT INTO t (memo) VALUES ('second')")
     machines.await_archive()
+    if old_one == "there":
+        shutil.rmtree(folder / "repo")
     copy = new_shard().up("--from-repo", place, standbys=0, settings=[f"repo_key_file={key}"])
     assert copy.sql("SELECT memo FROM t ORDER BY id") == [("first",), ("second",)]
 

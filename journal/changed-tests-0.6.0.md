@@ -1,0 +1,32 @@
+# Tests that changed between 0.5.0 and 0.6.0
+
+Someone who wrote none of them read each change to an existing test, and asked whether it is as strict as before.
+The expected failures named here are in `tests/known_issues/`. Each passes on 0.5.0, without the flag that it lacks.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_a_shard_restarts_without_one_machine[there]`, `test_a_region_that_returns_*` | Expect a wait, where an election was required | **The product does less**, to keep a replaced region out. The old requirement is in `test_open_waits.py` |
+| `lose_together` in `test_sync_set.py` | Freezes etcd, where it restarted it | **The product does less.** All three old cases are in `test_open_waits.py` |
+| `test_a_snapshot_passes_over_*`, `test_standbys_learn_from_*`, `test_an_older_disk_from_a_replacement_*` | Gentler set-ups | As strict about losses. **The product does less:** each old set-up required a change of the sync set that now waits. See `test_open_waits.py` |
+| `TemporaryTest.GoesWithItsSession` | Its role may write | Same assertions, but **the product does less**. See `test_open_refusals.py` |
+| `SecondSettings.RefuseOnePlaceTwice*` | No longer refuses a second repository without a key | **Weaker.** A cluster test shows that no plain one is begun, but the node starts (`test_open_refusals.py`). An existing plain one is accepted on purpose, for the move to an encrypted one |
+| `test_a_repository_moves_to_another_place_and_key` | Expects a refusal, and deleted the old repository first | **Was weaker, and is mended:** the old case is back, with `--without-repository`. Going on without that flag was [the bug](bugs/a-swapped-repository-left-a-span.md) |
+| `create_ledger` of the torture run | Up to three tries | **Slightly weaker, and kept.** A needless failover in the set-up is now only counted, since a stalled machine causes one too. A retry needs a new timeline, and a crash is still a violation |
+| The simulator's `twin_restore` | Excuses a torn page that replay mends | **Weaker, and kept:** the old check failed sound restores. Replay must take the page past the target. One gap is left: a page that is torn in both restores compares as equal |
+| `Losses.*` on `doubt_about`, `RecordMonitor.*`, `WayPast.*` | Removed or rewritten with their rule | Replaced by `rivals_test.cpp` and `rivals.pml`. Refused removals are still in `record_test.cpp`. No new unit test stands for the cases of one zone, an empty sync set and a first election |
+| `Notice.*` | No list of etcd's hosts | As strict, but for the two cases of an outside etcd, which that function no longer decides |
+| `Election.ALogOfAnUnclaimedTimeline*` | Writes on a claimed timeline outdate the record | Stricter |
+| Removals, replacements and bars, also in the simulator | `--accept-one-copy` | As strict. The simulator always passes it, so only cluster tests meet the refusal |
+| Two tests in `test_salvage.py` | Exit 1 in place of 0 | As strict: the same rows are required, and both results are incomplete |
+| `ViewTest.GivesWhatItsQueryGave*` | `2.0` in place of `2`, and three more cases | Stricter. `query_corners.sql` compares such a join with PostgreSQL |
+| `archive_end` of the torture run | Counts the second repository | As strict for every old run, since none had a second |
+| `test_a_forced_failover_takes_what_only_the_second_has`, `test_upgrade.py` | More cases and releases | Stricter. Every check of 0.4.0 remains |
+| Tests of earlier releases | `running_release` | Stricter: under `TIDELINE_REQUIRE_TOOLS`, a missing program fails them |
+| `test_one_of_two_silent_witnesses_*`, `pay_past_a_frozen_n1`, `test_open_roles.py` | Wait for a state, or for a new message | As strict |
+| `mesh_test`, `second_look_test`, `past_pages_test`, `given_numbers_test`, the harness and its reports | Follow an interface, or gain an option | As strict |
+| The simulator's rollbacks and faults | More kinds of round | Same checks, but each seed takes a new course |
+| `MemoryTest.RefusesEachKindOfLargeStatement` | Its sixty windows differ | As strict. Equal ones are now computed once, so they no longer test the limit |
+| All others | Only add tests or assertions | Stricter |
+
+Repeated on a loaded machine, `test_a_snapshot_passes_over_*` and `test_standbys_learn_from_*` each failed once in twenty runs. The primary had stored one more
+record after the snapshot, so the standbys saw for themselves that etcd went back, and rightly refused in other words. `snapshot_etcd` now waits until the record names every member's process.
