@@ -216,13 +216,13 @@ class Verifier {
       from = std::min(from, backup.start.value_or(Lsn()));
       to = std::max(to, backup.end);
     }
+    // Of an abandoned history, a second repository may have been given only such a backup's own log.
+    const auto named = std::ranges::find(backups, request_.target.backup, &BackupInfo::id);
+    if (request_.target.timeline.number != 0 && named != backups.end() && named->outlives_log) return {};
     TRY(note(request_.target.timeline.number == 0 ? witnesses.confirm_newest(archive, to)
                                                   : witnesses.confirm_end(archive, to)));
     TRY(note(witnesses.confirm_intact(archive, to, request_.target.timeline.number == 0)));
     TRY(fault_point("verify.before_log"));
-    // Of an abandoned history, a second repository may have been given only such a backup's own log.
-    const auto named = std::ranges::find(backups, request_.target.backup, &BackupInfo::id);
-    if (request_.target.timeline.number != 0 && named != backups.end() && named->outlives_log) return {};
     const auto note_unless_expired = [&](const Result<>& found, Lsn until) -> Result<> {
       return found || TRY(has_expired_until(until, archive)) ? Result<>() : note(found);
     };

@@ -75,6 +75,7 @@ class Calls {
         return *std::move(call->outcome);
       silent = shared_->ended == ended ? silent + 1 : 0;
     }
+    if (call->outcome) return *std::move(call->outcome);  // It ended before the first wait.
     call->abandoned = true;
     ++abandoned_calls;
     if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
