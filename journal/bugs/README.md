@@ -12,6 +12,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A crash left no trace in the log](a-crash-left-no-trace.md)
 - [A default partition took a newer sibling's row](a-default-partition-took-a-siblings-row.md)
 - [A deferred key was checked in the turn of its row's first write](a-deferred-key-was-checked-too-early.md)
+- [A finished call to a folder counted as abandoned](a-finished-call-counted-as-abandoned.md)
 - [A first copy hung the PostgreSQL that it moved from](a-first-copy-hung-its-publisher.md)
 - [A first copy needed the right to every column](a-first-copy-needed-every-column.md)
 - [A fresh copy of the repository passed for it](a-fresh-copy-of-the-repository.md)
@@ -19,6 +20,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A generated column was filled from the previous row](a-generated-column-read-the-previous-row.md)
 - [`WHEN OTHERS` caught the engine's own refusal](a-handler-caught-the-engines-refusal.md)
 - [A helper of a backup sometimes got no share](a-helper-without-a-share.md)
+- [A kept backup of an abandoned history still failed verification](a-kept-backup-still-failed-verification.md)
 - [A change without a key took a row that differed in trailing spaces](a-keyless-change-ignored-trailing-spaces.md)
 - [A foreign key's action on partitions deleted children, or gave them to another parent](a-keys-action-went-wrong-on-partitions.md)
 - [A publisher's lagging standby hid a slot that had moved on](a-lagging-standby-hid-a-moved-slot.md)
@@ -80,6 +82,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Clean-up filled every disk](clean-up-filled-the-disk.md)
 - [A lost disk could not be cloned onto an equal one](clone-did-not-fit-an-equal-disk.md)
 - [An election waited for an operator, though no saved write was lost with the primary's disk](closed-primary-lost-its-disk.md)
+- [`cluster up` refused a data folder with a mounted log](cluster-up-refused-a-prepared-folder.md)
 - [Three commands could each leave one whole copy](commands-left-one-whole-copy.md)
 - [Nothing guarded the second copy during an upgrade](commands-trusted-an-older-primary.md)
 - [A payment committed after its client was told that nothing was in doubt](commit-after-08006.md)

@@ -1,6 +1,6 @@
 # A copy of a shard could take over the second repository
 
-**Found by** a tester of the operator's tools.
+**Found by** the outside check of the operator's tools.
 
 **How it showed.** `backup claim` on a copy with its own `repo` claimed the original's second. A copy with the same settings made the second restore its state, with no conflict.
 

@@ -1,6 +1,6 @@
 # A repository misjudged abandoned histories that it held only in part
 
-**Found by** a tester of the operator's tools.
+**Found by** the outside check of the operator's tools.
 
 **How it showed.** A second that was added after a rollback restored a given-up time without its payments, and failed the verification of a sound kept backup. Under Object Lock, a kept abandoned backup did not restore.
 

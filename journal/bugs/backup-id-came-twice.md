@@ -1,6 +1,6 @@
 # Two backups had one id, and could mix their pieces
 
-**Found by** the outside check of backups, and a tester of the operator's tools.
+**Found by** the outside check of backups, and the outside check of the operator's tools.
 
 **How it showed.** After an expiry by hand or a new first repository, the schedule took its turn again under the same id. The second refused that backup and its incrementals. Worse, a copy took over the pieces that a namesake had left, and a resumed backup those that a copy had put beside its own. Both were marked complete, and one restored an old balance.
 

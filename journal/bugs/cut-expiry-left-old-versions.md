@@ -1,6 +1,6 @@
 # An interrupted expiry left old versions in a bucket for good
 
-**Found by** a tester of the operator's tools.
+**Found by** the outside check of the operator's tools.
 
 **How it showed.** Expired pages stayed in a versioned bucket, and no later expiry said so.
 

@@ -1,6 +1,6 @@
 # `backup init` lost its guard in the restart that upgrades
 
-**Found by** a tester of the operator's tools.
+**Found by** the outside check of the operator's tools.
 
 **How it showed.** With `repo` changed in that restart, it began a needless new repository.
 

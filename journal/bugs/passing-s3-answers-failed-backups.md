@@ -1,6 +1,6 @@
 # One passing answer of S3 failed a backup, or a whole turn
 
-**Found by** the outside check of backups, and a tester of the operator's tools.
+**Found by** the outside check of backups, and the outside check of the operator's tools.
 
 **How it showed.** `TemporaryRedirect` or `TokenRefreshRequired` failed a backup for good. Some seconds of refused credentials left that night without one.
 

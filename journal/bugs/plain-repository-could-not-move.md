@@ -1,6 +1,6 @@
 # A plain repository could not move to an encrypted one
 
-**Found by** a tester of the operator's tools.
+**Found by** the outside check of the operator's tools.
 
 **How it showed.** After the swap that the manual describes, no node started.
 

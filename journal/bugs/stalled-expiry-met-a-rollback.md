@@ -1,6 +1,6 @@
 # An expiry that stalled through a rollback deleted the new history's log
 
-**Found by** a tester of rollbacks.
+**Found by** the outside check of rollbacks.
 
 **How it showed.** It went on after the rollback, and nothing restored the shard any more.
 
