@@ -13,6 +13,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A default partition took a newer sibling's row](a-default-partition-took-a-siblings-row.md)
 - [A deferred key was checked in the turn of its row's first write](a-deferred-key-was-checked-too-early.md)
 - [A finished call to a folder counted as abandoned](a-finished-call-counted-as-abandoned.md)
+- [A `DO` ended the transaction of a procedure in SQL](a-do-ended-a-procedure-in-sql.md)
 - [A first copy hung the PostgreSQL that it moved from](a-first-copy-hung-its-publisher.md)
 - [A first copy needed the right to every column](a-first-copy-needed-every-column.md)
 - [A fresh copy of the repository passed for it](a-fresh-copy-of-the-repository.md)
@@ -40,6 +41,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [`restore-point` succeeded for a point that only a stale copy had](a-restore-point-in-a-stale-copy.md)
 - [A role without rights could write, and finish an upgrade](a-role-without-rights-could-write.md)
 - [A rollback to before a subscription's first start hid a gap](a-rollback-before-a-subscriptions-first-start.md)
+- [A stale check of a deferred key superseded a later write's](a-stale-check-superseded-a-later-one.md)
 - [A stall of the watcher passed for the silence of the watched](a-stall-passed-for-silence.md)
 - [A stored test of a composite for NULL became one of its fields](a-stored-null-test-changed-its-meaning.md)
 - [Any answer with status 200 counted as a stored object](a-strangers-200.md)

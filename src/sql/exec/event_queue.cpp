@@ -30,15 +30,17 @@ class LastChecks {
   }
 
  private:
-  using Row = std::tuple<Oid, Oid, Bytes>;
+  // Only a check of the same values stands in for another: a statement's checks are queued after those of the
+  // statements inside it, which may have written the row later.
+  using Row = std::tuple<Oid, Oid, Bytes, Bytes>;
   static Row row_of(const QueuedEvent& event) {
-    return {event.head.source, event.head.written, Bytes(event.row)};
+    return {event.head.source, event.head.written, Bytes(event.row), Bytes(event.values)};
   }
 
   void read_from(std::uint64_t first) {
     events_.for_each_so_far(first, [this](std::uint64_t number, const QueuedEvent& event) {
       if (event.head.supersedes && last_.insert_or_assign(row_of(event), number).second)
-        memory_.resize(memory_.bytes() + 2 * sizeof(Row) + event.row.size());
+        memory_.resize(memory_.bytes() + 2 * sizeof(Row) + event.row.size() + event.values.size());
     });
     read_ = events_.size();
   }

@@ -101,7 +101,8 @@ Value invoke(Runtime& runtime, Oid oid, const Invocation& call, Arena& arena) {
   const Value result = without_location([&] {
     const std::shared_ptr<const Program> program = runtime.services.programs->get(
         runtime, routine, call.trigger_table, settled_type(routine, call.written));
-    const bool may_commit = call.may_commit && definer == 0 && routine.settings.empty();
+    const bool may_commit =
+        call.may_commit && routine.language != Language::kSql && definer == 0 && routine.settings.empty();
     return Activation(runtime, *program, call.rows, may_commit).run(call.arguments).copy_to(arena);
   });
   settings.restore();
