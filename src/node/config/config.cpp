@@ -267,7 +267,7 @@ const std::vector<Setting>& settings() {
     {"etcd", "failover_timeout", duration(&C::failover_timeout, 50ms), "How long a primary may be silent before it is replaced. A broken connection does not wait for it.", kAtRestart},
 
     {"Repository", "repo", place(&C::repo), "A folder that every node mounts, or `s3://BUCKET/PREFIX`."},
-    {"Repository", "repo_key_file", secret(&C::repo_key), "With a key, everything in the repository is encrypted. Keep a copy away from the nodes."},
+    {"Repository", "repo_key_file", secret(&C::repo_key), "With a key, backups, archived log and reports are encrypted. Keep a copy away from the nodes."},
     {"Repository", "s3_endpoint", text(&C::s3_endpoint), "The S3 service's URL. `https` is required off loopback."},
     {"Repository", "s3_region", text(&C::s3_region), "Its region. Without it, `AWS_REGION` or `us-east-1`."},
     {"Repository", "s3_access_key", text(&C::s3_access_key), "The access key's id."},

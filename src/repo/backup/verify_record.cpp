@@ -29,8 +29,8 @@ bool report_is_intact(std::string_view report) {
   return report.size() >= last_line && with_checksum(report.substr(0, report.size() - last_line)) == report;
 }
 
-Result<> store_text(Repository& repository, const std::string& key, std::string_view text,
-                    const std::stop_token& stop) {
+Result<> store_report(Repository& repository, const std::string& key, std::string_view text,
+                      const std::stop_token& stop) {
   return repository.is_encrypted() ? repository.put(key, text, stop)
                                    : repository.put_plain(key, Blob(text), stop);
 }
@@ -40,12 +40,11 @@ struct StoredText {
   bool authentic;
 };
 
-// `opening` tells the plain ones of 0.5.0 from those that are sealed.
-Result<StoredText> load_text(Repository& repository, const std::string& key, std::string_view opening,
-                             const std::stop_token& stop) {
+// The title tells the plain reports of 0.5.0 from those that are sealed.
+Result<StoredText> load_report(Repository& repository, const std::string& key, const std::stop_token& stop) {
   Blob plain;
   TRY(repository.get_plain(key, plain, stop));
-  if (!repository.is_encrypted() || plain.view().starts_with(opening))
+  if (!repository.is_encrypted() || plain.view().starts_with(kReportTitle))
     return StoredText{std::string(plain.view()), !repository.is_encrypted()};
   return StoredText{TRY(repository.get(key, stop)), true};
 }
@@ -124,12 +123,13 @@ Result<std::vector<Finding>> read_findings(Repository& repository, const std::st
   std::vector<Finding> findings;
   for (const auto& [name, bytes] : TRY(repository.list(kFindingsFolder, stop)).objects) {
     const std::string key = fmt::format("{}/{}", kFindingsFolder, name);
-    const auto read = load_text(repository, key, "{", stop);
+    Blob contents;
+    const auto read = repository.get_plain(key, contents, stop);
     if (!read && read.error().code == ErrorCode::kNotFound) continue;
     // Else it is damaged, or another user's.
     if (read || (read.error().code != ErrorCode::kIo && read.error().code != ErrorCode::kCorrupt)) TRY(read);
     findings.push_back({key, fmt::format("{}/{}.txt", kReportsFolder, name.substr(0, name.rfind('-'))),
-                        decode_failed(read ? read->text : "")});
+                        decode_failed(contents.view())});
   }
   return findings;
 }
@@ -168,7 +168,8 @@ Result<std::string> store_verification(Repository& repository, const Verificatio
     text += fmt::format("check: {}: {}\n", check.describe(), check.passed ? "passed" : "FAILED");
     if (check.passed) continue;
     const std::string key = fmt::format("{}/{}-{}", kFindingsFolder, name, std::to_underlying(check.kind));
-    TRY(store_text(repository, key, encode(check), stop));
+    // Never sealed: the expiry of 0.5.0 must learn from it which backup is damaged.
+    TRY(repository.put_plain(key, Blob(encode(check)), stop));
   }
   for (const Finding& finding : record.earlier) {
     const auto covers = [&](const Check& check) { return check.covers(finding.check); };
@@ -178,13 +179,13 @@ Result<std::string> store_verification(Repository& repository, const Verificatio
       text += fmt::format("still failed: {}; see {}\n", finding.check.describe(), finding.report);
   }
   const std::string key = fmt::format("{}/{}.txt", kReportsFolder, name);
-  TRY(store_text(repository, key, with_checksum(text), stop));
+  TRY(store_report(repository, key, with_checksum(text), stop));
   return key;
 }
 
 Result<Verification> read_verification(Repository& repository, const std::string& key,
                                        const std::stop_token& stop) {
-  const auto [text, authentic] = TRY(load_text(repository, key, kReportTitle, stop));
+  const auto [text, authentic] = TRY(load_report(repository, key, stop));
   if (!report_is_intact(text)) return fail(ErrorCode::kCorrupt, "{} is damaged: wrong checksum", key);
   return Verification{key, time_in(text), text.contains("\nresult: passed\n"), text, authentic};
 }
