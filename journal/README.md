@@ -149,6 +149,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [The torture run](torture.md) | The design of an independent checker, and its runs up to 0.3.0 |
 | [Taking the features out](taking-the-features-out.md) | What 0.6.0 kept of the work after 0.5.0, and which entries describe code that is out |
 | [Changed tests](changed-tests-0.6.0.md) | Whether each test that changed for 0.6.0 is as strict as before |
+| [Checks of 0.6.0](checks-0.6.0.md) | The scripts of the known bugs, and the tests that failed on the way |
 | [The checks of 0.5.0](checks-0.5.0.md) | Its fault runs, and each failed one |
 | [The rigs on 0.5.0](rigs-0.5.0.md) | Every run beside 0.4.0, and each target |
 | [Trials of the stream](stream-trials.md) | Three consumers through 100 faults |

@@ -12,8 +12,8 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A crash left no trace in the log](a-crash-left-no-trace.md)
 - [A default partition took a newer sibling's row](a-default-partition-took-a-siblings-row.md)
 - [A deferred key was checked in the turn of its row's first write](a-deferred-key-was-checked-too-early.md)
-- [A finished call to a folder counted as abandoned](a-finished-call-counted-as-abandoned.md)
 - [A `DO` ended the transaction of a procedure in SQL](a-do-ended-a-procedure-in-sql.md)
+- [A finished call to a folder counted as abandoned](a-finished-call-counted-as-abandoned.md)
 - [A first copy hung the PostgreSQL that it moved from](a-first-copy-hung-its-publisher.md)
 - [A first copy needed the right to every column](a-first-copy-needed-every-column.md)
 - [A fresh copy of the repository passed for it](a-fresh-copy-of-the-repository.md)
@@ -372,6 +372,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A CALL that had committed was reported as cancelled](saved-call-was-reported-as-cancelled.md)
 - [A scan waited for a thread for ever](scan-waited-for-a-thread.md)
 - [Damage that a scheduled verification met did not hold expiry back](scheduled-verification-named-no-object.md)
+- [Sealed findings hid damage from the expiry of 0.5.0](sealed-findings-hid-damage.md)
 - [Changed tests, read by someone who had not changed them](second-reading-of-changed-tests.md)
 - [What the first repository's safeguards did not cover in the second](second-repository-mishaps.md)
 - [Bugs in sessions and calls that 0.2.1 shipped](sessions-and-calls.md)
