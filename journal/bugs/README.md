@@ -39,6 +39,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A replaced table got no more changes](a-replaced-table-left-its-subscription.md)
 - [A replaced trigger stayed disabled in partitions](a-replaced-trigger-stayed-off-in-partitions.md)
 - [`restore-point` succeeded for a point that only a stale copy had](a-restore-point-in-a-stale-copy.md)
+- [A resync kept a segment with a damaged header](a-resync-kept-a-damaged-header.md)
 - [A role without rights could write, and finish an upgrade](a-role-without-rights-could-write.md)
 - [A rollback to before a subscription's first start hid a gap](a-rollback-before-a-subscriptions-first-start.md)
 - [A stale check of a deferred key superseded a later write's](a-stale-check-superseded-a-later-one.md)

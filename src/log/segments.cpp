@@ -9,6 +9,7 @@
 #include "base/memory.h"
 #include "log/data_folder.h"
 #include "log/kept/files.h"
+#include "log/segment_headers.h"
 #include "runtime/bad_sectors.h"
 #include "runtime/device.h"
 #include "runtime/fault.h"
@@ -71,6 +72,21 @@ Result<FlushMark> read_flush_mark(const Path& data_dir, Lsn from) {
     if (*start <= from) break;
   }
   return latest;
+}
+
+Result<bool> has_intact_headers(const Path& data_dir, Lsn from, Lsn to) {
+  const Path folder = data_dir / data_folder::kLog;
+  const std::vector<std::string> names = TRY(list_directory(folder));
+  for (const std::string& name : names | std::views::reverse) {
+    const std::optional<Lsn> start = Segments::start_in(name);
+    if (!start || *start >= to) continue;
+    const File file = TRY(File::open(folder / name, {.direct = true}));
+    HeaderBlock header;
+    (void)TRY(read_past_bad_blocks(file, 0, header.bytes));
+    if (!kFormat.open(view_of(header.bytes))) return false;
+    if (*start <= from) break;
+  }
+  return true;
 }
 
 std::string Segments::name_of(Lsn start) { return fmt::format("{:016x}.log", start.offset()); }

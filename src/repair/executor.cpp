@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "base/memory.h"
+#include "log/segment_headers.h"
 #include "repair/kept_values.h"
 #include "repair/pages_past.h"
 #include "runtime/fault.h"
@@ -122,6 +123,7 @@ Result<std::optional<Repair::Stretch>> Repair::log_to_keep(const std::stop_token
   const Retention::Hold hold = log.retention().hold_all("resync");
   if (plan_.fork < std::max(plan_.log_from, hold.position())) return std::nullopt;
   for (const Lsn start : {hold.position(), std::max(hold.position(), plan_.log_from)}) {
+    if (!TRY(has_intact_headers(folder_.control().data_dir(), start, plan_.fork))) continue;
     if (TRY(intact(log, start, plan_.fork, stop))) return Stretch{start, plan_.fork};
   }
   return std::nullopt;
