@@ -4,4 +4,4 @@ The simulator found it, at seed 193. A running node's segment had its header dam
 
 A resync keeps the log that it can read. But an open log checks each header only once, so that reading missed the damage.
 
-The resync now reads the headers from the disk again, which costs one block for each segment. That seed passes with the fix. Seeds change their course with the code, so this still needs a test of its own.
+The resync now reads the headers from the disk again, which costs one block for each segment. That seed passes with the fix. Seeds change their course with the code, so it has a test of its own: `Rewind.ResyncKeepsNoSegmentWhoseHeaderWasDamagedWhileItWasOpen`.

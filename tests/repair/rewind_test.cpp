@@ -567,6 +567,17 @@ TEST_F(Rewind, ResyncKeepsTheLogThatItSharesWithTheSource) {
   expect_it_rejoins(next_);
 }
 
+TEST_F(Rewind, ResyncKeepsNoSegmentWhoseHeaderWasDamagedWhileItWasOpen) {
+  diverge();
+  Bytes first(8, 0);
+  must(old_.log->read_raw(Lsn(), first));
+  must(must(File::open(old_.dir.path() / "log/0000000000000000.log", {.write = true})).write_at(0, "damage"));
+  must(resync(progress_));
+  expect_it_rejoins(next_);
+  old_.crash();
+  EXPECT_TRUE(old_.log->read_raw(old_.log->start(), first));
+}
+
 TEST_F(Rewind, NoPageWhoseWriteAResyncLostIsServed) {
   diverge();
   must(old_.control->update([](ControlState& state) { state.condition = Condition::kUnusable; }));

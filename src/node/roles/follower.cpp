@@ -1,7 +1,6 @@
 #include "node/roles/follower.h"
 
 #include "base/logging.h"
-#include "log/tightest_disk.h"
 #include "node/archiving/archive_deputy.h"
 #include "node/common/time_limit.h"
 #include "node/common/waiting.h"
@@ -9,6 +8,7 @@
 #include "node/peers/standbys.h"
 #include "node/roles/copies.h"
 #include "node/roles/page_sources.h"
+#include "node/roles/resync_room.h"
 #include "node/roles/shared_origin.h"
 #include "pages/replay_target.h"
 #include "repair/executor.h"
@@ -25,7 +25,6 @@ constexpr Duration kLagSampleGap = 20ms;
 constexpr Duration kNoticeTime = 30ms;
 constexpr Duration kDamageCheckGap = 500ms;
 constexpr std::uint64_t kLeastLeadBytes = 64 * kMiB;  // Of the log over replay. Less would leave links idle.
-constexpr std::uint64_t kSlightLagBytes = 16 * kMiB;
 constexpr Duration kTurnGap = 50ms;
 constexpr Duration kLongestCensus = 5min;
 constexpr Duration kLongestStuckReplay = 5s;
@@ -222,16 +221,12 @@ class Follower {
 
   bool resync_waits() const { return catches_up_first_ && repairs_.resync_wanted == ResyncCause::kAsked; }
 
-  // A sound node fetches all the log that it missed, and can delete none of it during a resync.
   bool must_catch_up_before_resync() const {
     if (repairs_.resync_wanted != ResyncCause::kAsked || caught_up_for_resync_) return false;
     const RepairPlan unasked =
         plan_repair(repair_facts(config_, storage_, *links_.records.known(), primary_));
     if (unasked.pages != PagesToCopy::kNone || !require_volumes(storage_.control())) return false;
-    const auto disk = tightest_disk(config_.data_dir, LogOptions().reserve_bytes);
-    // The rest is for the pages that this log adds, and for the log that is yet to come.
-    const std::uint64_t room = disk ? disk->free_bytes / 4 : 0;
-    return primary_.log_end.bytes_since(unasked.fork) > std::max(room, kSlightLagBytes);
+    return lacks_room_to_resync(config_.data_dir, primary_.log_end.bytes_since(unasked.fork));
   }
 
   // A rollback takes a timeline of its own before its election, and only the record tells it from a failover.
@@ -524,10 +519,7 @@ class Follower {
       saved.note(now(), receiver_->primary().saved);
       if (!replayed.wait(std::max(least, saved.since(now() - kCurrentWithin)), now() + kLagSampleGap, stop))
         continue;
-      if (resync_waits()) {
-        caught_up_for_resync_ = true;
-        break;
-      }
+      if (resync_waits()) return make_room_for_resync(stop);
       const Lsn reached = replayed.get();
       if (instance.replayer().consistent() && TRY(instance.ready_for_clients())) {
         serving_ = true;
@@ -540,6 +532,19 @@ class Follower {
       }
       (void)replayed.wait(reached + 1, now() + kLagSampleGap, stop);
     }
+    return {};
+  }
+
+  Result<> make_room_for_resync(const std::stop_token& stop) {
+    const auto on_wait = [this](const std::string& owner) {
+      standing_.set_reason(fmt::format("{}. Its resync waits for room, which log takes that is kept for: {}",
+                                       following(), owner));
+    };
+    const Result<> shed =
+        shed_replayed_log(storage_.control(), storage_.log(), service_.instance()->cache(), on_wait, stop);
+    // The pages are in doubt, so a failed checkpoint is one more reason to go on.
+    if (!shed && !stop.stop_requested()) report_warning("resync.log_kept", "{}", shed.error().message);
+    caught_up_for_resync_ = !stop.stop_requested();
     return {};
   }
 
