@@ -210,6 +210,11 @@ bool is_custom_name(std::string_view name) {
   return !at_start;
 }
 
+std::size_t bytes_to_assign(const auto& value, const auto& undone) {
+  return 2 * (sizeof undone + value.text.size()) + undone.second.current.text.size() +
+         undone.second.after_commit.text.size();
+}
+
 }  // namespace
 
 SqlError unknown_setting(std::string_view name) {
@@ -337,9 +342,9 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
 
 void Settings::assign(std::size_t index, Choice value, bool local) {
   Values& values = entries_[index].values;
-  memory_.add(2 * (sizeof undo_[0] + value.text.size()) + values.current.text.size() +
-              values.after_commit.text.size());
-  undo_.emplace_back(index, values);
+  std::pair undone(index, values);
+  memory_.add(bytes_to_assign(value, undone));
+  undo_.push_back(std::move(undone));
   if (!local) values.after_commit = value;
   values.current = std::move(value);
 }
@@ -379,7 +384,14 @@ std::vector<Settings::Shown> Settings::show_all() const {
 }
 
 void Settings::undo(std::size_t mark) {
-  for (; undo_.size() > mark; undo_.pop_back()) entries_[undo_.back().first].values = undo_.back().second;
+  for (; undo_.size() > mark; undo_.pop_back()) {
+    const auto& [index, before] = undo_.back();
+    const std::size_t charged = bytes_to_assign(entries_[index].values.current, undo_.back());
+    memory_.force(memory_.bytes() - std::min(memory_.bytes(), charged));
+    entries_[index].values = before;
+    entries_[index].values.current.text.shrink_to_fit();
+    entries_[index].values.after_commit.text.shrink_to_fit();
+  }
   if (undo_.empty()) forget_undone_memory();
   derive_effects();
 }

@@ -23,6 +23,7 @@ struct TableToCopy {
   sql::Subscriber::TableName name;
   bool calls_functions = false;
   RemoteTable remote;
+  std::set<sql::Oid> sources;
   std::uint64_t pages = 0;  // On the publisher. Zero unless it is copied in parts.
 };
 
@@ -185,6 +186,8 @@ void describe(PublisherLink& link, const sql::Subscription& subscription, std::v
           .with_hint("Publish it, or run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
     }
     table.remote = found->second;
+    table.sources =
+        table.remote.is_partitioned ? read_tree_of(link, table.remote.oid) : std::set{table.remote.oid};
     if (link.is_tideline()) continue;
     const std::string literal = sql::quote_literal(quoted_name(table.name));
     // Older releases would read the whole table for each part. Triggers of two parts might wait for each
@@ -224,7 +227,9 @@ void copy_new_tables(const Assignment& assignment, LocalSession& session, const 
   copiers[0].release_locks();
 
   const auto finish = [&](Copier& copier, const TableToCopy& table) {
-    copier.session.commit(table.entry, snapshot);
+    sql::PublisherPosition copied = snapshot;
+    copied.sources = table.sources;
+    copier.session.commit(table.entry, copied);
     report_info("subscription.copied", "subscription {} has copied table {}", assignment.subscription.name,
                 quoted_name(table.name));
     assignment.show([&](sql::SubscriptionActivity& shown) {

@@ -49,8 +49,8 @@ class MessageReader {
   decltype(Message::content) content() {
     switch (const char kind = number<char>()) {
       case 'B': {
-        const Begin begin{position()};
-        in_.get_raw(sizeof(std::int64_t) + sizeof(std::uint32_t));  // Its time and its id.
+        const Begin begin{position(), number<std::int64_t>()};
+        in_.get_raw(sizeof(std::uint32_t));  // Its id.
         return begin;
       }
       case 'C':

@@ -15,6 +15,7 @@ struct Keepalive {
 };
 struct Begin {
   Lsn commit;
+  std::int64_t time = 0;
 };
 struct Commit {
   Lsn end;

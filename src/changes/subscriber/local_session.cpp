@@ -43,6 +43,12 @@ LocalSession::LocalSession(const Assignment& assignment, const std::stop_token& 
   killer_.emplace(stop, [this] { connection().kill(); });
 }
 
+const sql::Table* LocalSession::find_table(const sql::Catalog& catalog,
+                                           const sql::Subscriber::TableName& name) {
+  const sql::RelationName* found = runtime().resolve(catalog, name.first, name.second);
+  return found != nullptr ? catalog.find_table(found->oid) : nullptr;
+}
+
 void LocalSession::begin() { run("BEGIN"); }
 
 void LocalSession::hold_definition() {
@@ -63,17 +69,9 @@ Lsn LocalSession::commit(sql::Oid entry, const sql::PublisherPosition& reached) 
 }
 
 std::map<sql::Oid, sql::PublisherPosition> LocalSession::progress() {
-  std::map<sql::Oid, sql::PublisherPosition> all;
   begin();
   hold_definition();
-  const auto read = [&](sql::Oid entry) {
-    txn::Transaction& transaction = runtime().transaction;
-    if (auto found =
-            sql::read_progress(transaction, must(transaction.latest_snapshot()), subscription_, entry))
-      all[entry] = *std::move(found);
-  };
-  read(sql::kStreamEntry);
-  for (const auto& [oid, table] : subscription_.tables) read(table.entry);
+  auto all = sql::read_all_progress(runtime().transaction, subscription_);
   run("COMMIT");
   return all;
 }

@@ -29,6 +29,10 @@ class LocalSession final : private sql::Client {
   // Follows `stop`, and an operator who ends the session.
   [[nodiscard]] std::stop_token ended() { return runtime().killed(); }
 
+  // Null when absent.
+  [[nodiscard]] const sql::Table* find_table(const sql::Catalog& catalog,
+                                             const sql::Subscriber::TableName& name);
+
   void begin();
   // Throws if the subscription has been changed or dropped, and keeps it as it is until the commit.
   void hold_definition();

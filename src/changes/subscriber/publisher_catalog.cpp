@@ -9,19 +9,35 @@ namespace {
 
 using sql::SqlError;
 
+sql::Oid oid_in(const std::string& text) { return static_cast<sql::Oid>(std::stoul(text)); }
+
+// `wanted` and `known` are the two ends of pg_inherits.
+std::set<sql::Oid> read_kin(PublisherLink& link, sql::Oid table, std::string_view wanted,
+                            std::string_view known) {
+  const std::string text = fmt::format(
+      "WITH RECURSIVE kin (member) AS (SELECT {}::oid UNION SELECT {} FROM kin JOIN pg_inherits ON {} = "
+      "member"
+      " JOIN pg_class c ON c.oid = inhrelid AND relispartition) SELECT member FROM kin",
+      table, wanted, known);
+  std::set<sql::Oid> kin;
+  for (const std::vector<std::string>& row : link.query(text, 1)) kin.insert(oid_in(row[0]));
+  return kin;
+}
+
 RemoteTables tables_of_publication(PublisherLink& link, const std::string& publication) {
   const bool has_lists = link.major_version() >= 15;
   RemoteTables tables;
   const std::string text = fmt::format(
-      "SELECT t.schemaname, t.tablename, c.relkind, {}, a.attname FROM pg_publication_tables t"
+      "SELECT t.schemaname, t.tablename, c.relkind, {}, a.attname, c.oid FROM pg_publication_tables t"
       " JOIN pg_namespace n ON n.nspname = t.schemaname"
       " JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename"
       " LEFT JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped{}{}"
       " WHERE t.pubname = {} ORDER BY a.attnum",
       has_lists ? "t.rowfilter" : "NULL", has_lists ? " AND a.attname = ANY (t.attnames)" : "",
       link.major_version() < 18 ? " AND a.attgenerated = ''" : "", sql::quote_literal(publication));
-  for (std::vector<std::string>& row : link.query(text, 5)) {
+  for (std::vector<std::string>& row : link.query(text, 6)) {
     RemoteTable& table = tables[{row[0], row[1]}];
+    table.oid = oid_in(row[5]);
     table.is_partitioned = row[2] == "p";
     table.filter = row[3];
     if (!row[4].empty()) table.columns.push_back(std::move(row[4]));
@@ -83,6 +99,30 @@ RemoteTables read_published_tables(PublisherLink& link, const sql::Subscription&
   }
   if (subscription.publications.size() > 1) leave_out_covered_partitions(link, all);
   return all;
+}
+
+std::set<sql::Oid> read_tree_of(PublisherLink& link, sql::Oid table) {
+  return read_kin(link, table, "inhrelid", "inhparent");
+}
+
+std::set<sql::Oid> read_lineage_of(PublisherLink& link, sql::Oid table) {
+  return read_kin(link, table, "inhparent", "inhrelid");
+}
+
+std::set<std::set<std::string>> read_keys_of_partitions(PublisherLink& link, sql::Oid table) {
+  std::set<sql::Oid> partitions = read_tree_of(link, table);
+  partitions.erase(table);
+  if (partitions.empty()) return {};
+  const std::string text = fmt::format(
+      "SELECT indexrelid, attname FROM pg_index CROSS JOIN generate_series(0, 31) AS place"
+      " JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[place]"
+      " WHERE place < indnkeyatts AND (indisprimary OR indisreplident) AND indrelid IN ({})",
+      fmt::join(partitions, ", "));
+  std::map<std::string, std::set<std::string>> by_index;
+  for (const std::vector<std::string>& row : link.query(text, 2)) by_index[row[0]].insert(row[1]);
+  std::set<std::set<std::string>> keys;
+  for (const auto& [index, columns] : by_index) keys.insert(columns);
+  return keys;
 }
 
 sql::PublisherPosition identify_publisher(PublisherLink& link) {

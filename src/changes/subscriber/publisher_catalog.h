@@ -9,6 +9,7 @@ namespace tideline::changes {
 
 // As all the subscription's publications together have it.
 struct RemoteTable {
+  sql::Oid oid = 0;
   std::vector<std::string> columns;
   std::string filter;  // Empty for all rows.
   bool is_partitioned = false;
@@ -22,6 +23,13 @@ using RemoteTables = std::map<sql::Subscriber::TableName, RemoteTable>;
 // Throws if one does not exist. PostgreSQL would only warn, and send none of its changes.
 void require_publications(PublisherLink& link, const sql::Subscription& subscription);
 [[nodiscard]] RemoteTables read_published_tables(PublisherLink& link, const sql::Subscription& subscription);
+
+// A table of the publisher with its partitions, at all levels.
+[[nodiscard]] std::set<sql::Oid> read_tree_of(PublisherLink& link, sql::Oid table);
+// The same with those whose partition it is.
+[[nodiscard]] std::set<sql::Oid> read_lineage_of(PublisherLink& link, sql::Oid table);
+// The columns of each primary key or identity index that one of the table's partitions has.
+[[nodiscard]] std::set<std::set<std::string>> read_keys_of_partitions(PublisherLink& link, sql::Oid table);
 
 // The end of its log. Needs a link for replication.
 [[nodiscard]] sql::PublisherPosition identify_publisher(PublisherLink& link);

@@ -36,11 +36,15 @@ std::vector<std::size_t> sent_identity(const incoming::Relation& remote) {
   return sent;
 }
 
+const sql::Index* identifying_index(const sql::Table& table) {
+  const sql::Index* index = sql::identity_index_of(table);
+  return index != nullptr ? index : table.primary_key();
+}
+
 // This table's own identity. Empty unless the publisher sends it, as with REPLICA IDENTITY FULL.
 std::vector<std::size_t> own_identity(const incoming::Relation& remote, const sql::Table& table) {
   const std::vector<std::size_t> sent = sent_identity(remote);
-  const sql::Index* index = sql::identity_index_of(table);
-  if (index == nullptr) index = table.primary_key();
+  const sql::Index* index = identifying_index(table);
   if (index == nullptr) return {};
   std::vector<std::size_t> own;
   for (const sql::KeyPart& part : index->parts) {
@@ -52,21 +56,26 @@ std::vector<std::size_t> own_identity(const incoming::Relation& remote, const sq
   return own;
 }
 
-// Empty unless all its leaves have the same one.
-std::vector<std::size_t> identity_of_leaves(const incoming::Relation& remote, const sql::Catalog& catalog,
-                                            const sql::Table& table) {
-  std::set<std::vector<std::size_t>> keys;
-  for (const sql::Table* part : sql::tree_of(catalog, table)) {
-    if (!part->is_partitioned()) keys.insert(own_identity(remote, *part));
+// In the publisher's order. Empty unless it sends them all.
+std::vector<std::size_t> places_of(const std::set<std::string>& names, const incoming::Relation& remote) {
+  std::vector<std::size_t> places;
+  for (std::size_t at = 0; at < remote.columns.size(); ++at) {
+    if (names.contains(remote.columns[at])) places.push_back(at);
   }
-  return keys.size() == 1 ? *keys.begin() : std::vector<std::size_t>();
+  if (places.size() < names.size()) places.clear();
+  return places;
 }
 
-bool has_old_values_beyond(const RowChange& change, const std::vector<std::size_t>& key) {
-  for (std::size_t at = 0; at < change.before.size(); ++at) {
-    if (change.before[at].kind != Field::kNull && std::ranges::count(key, at) == 0) return true;
+std::set<std::set<std::string>> keys_of_partitions(const sql::Catalog& catalog, const sql::Table& table) {
+  std::set<std::set<std::string>> keys;
+  for (const sql::Table* leaf : sql::tree_of(catalog, table)) {
+    const sql::Index* index = identifying_index(*leaf);
+    if (leaf == &table || index == nullptr) continue;
+    std::set<std::string> names;
+    for (const sql::KeyPart& part : index->parts) names.insert(leaf->columns[part.column].name);
+    keys.insert(std::move(names));
   }
-  return false;
+  return keys;
 }
 
 bool has_truncate_triggers(const sql::Catalog& catalog, const sql::Table& table) {
@@ -119,49 +128,59 @@ RowApplier::Target& RowApplier::target_of(std::uint32_t relation) {
   Target& target = found->second;
   // Under the lock, the name keeps its meaning and the table its owner.
   for (sql::Runtime& runtime = session_.runtime();; resolve(target)) {
-    if (target.table == nullptr) continue;
-    sql::must(runtime.transaction.lock_table(target.table->oid, txn::LockMode::kRead));
+    if (target.table != nullptr)
+      sql::must(runtime.transaction.lock_table(target.table->oid, txn::LockMode::kRead));
     if (target.catalog == runtime.latest_catalog()) return target;
   }
 }
 
-void RowApplier::resolve(Target& target) {
-  sql::Runtime& runtime = session_.runtime();
-  forget_statements(target);
-  target.catalog = runtime.latest_catalog();
-  const sql::RelationName* found = runtime.resolve(*target.catalog, target.remote.schema, target.remote.name);
-  target.table = found != nullptr ? target.catalog->find_table(found->oid) : nullptr;
-  if (target.table == nullptr) {
-    throw SqlError(sql::sqlstate::kUndefinedTable, "table {} is published, but does not exist here",
-                   name_of(target.remote))
-        .with_hint("Create it, and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
-  }
-  target.key = own_identity(target.remote, *target.table);
-  target.spelled.clear();
-  target.leaf_key.clear();
-  if (target.key.empty()) {
-    target.leaf_key = identity_of_leaves(target.remote, *target.catalog, *target.table);
-    target.key = sent_identity(target.remote);
-    for (const std::size_t at : target.key) {
-      if (!has_one_spelling(representation_of(*target.table, target.remote.columns[at])))
-        target.spelled.insert(at);
-    }
-  }
-  const auto copied = copied_at_.find(target.table->oid);
-  target.wanted_from = copied != copied_at_.end() ? copied->second : Lsn::max();
-  if (copied == copied_at_.end()) require_unpublished(target.remote);
+bool RowApplier::Target::needs(Lsn commit) const {
+  if (commit < need.from) return false;
+  if (need.hindrance) throw SqlError(*need.hindrance);
+  return true;
 }
 
-// The stream may still have changes of a table that has left the publications, and so the subscription.
-void RowApplier::require_unpublished(const incoming::Relation& relation) {
+void RowApplier::resolve(Target& target) {
+  forget_statements(target);
+  target.catalog = session_.runtime().latest_catalog();
+  target.table = session_.find_table(*target.catalog, {target.remote.schema, target.remote.name});
+  target.need = coverage_.need_of(target.remote, *target.catalog, target.table);
+  if (target.table == nullptr) return;
+  target.key = own_identity(target.remote, *target.table);
+  target.is_own_key = !target.key.empty();
+  target.spelled.clear();
+  if (target.is_own_key) return;
+  target.key = sent_identity(target.remote);
+  for (const std::size_t at : target.key) {
+    if (!has_one_spelling(representation_of(*target.table, target.remote.columns[at])))
+      target.spelled.insert(at);
+  }
+}
+
+std::set<RowApplier::Key> RowApplier::read_leaf_keys(const Target& target) {
   PublisherLink link = assignment_.connect(PublisherLink::Kind::kPlain, session_.ended());
-  if (!read_published_tables(link, assignment_.subscription).contains({relation.schema, relation.name}))
-    return;
-  throw SqlError(sql::sqlstate::kNotInPrerequisiteState,
-                 "table {} is published, but is new to the subscription", name_of(relation))
-      .with_hint(
-          "Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION. If the table has all earlier rows, add WITH "
-          "(copy_data = false).");
+  auto named = read_keys_of_partitions(link, target.remote.id);
+  if (named.empty()) named = keys_of_partitions(*target.catalog, *target.table);  // It may have dropped them.
+  std::set<Key> keys;
+  for (const std::set<std::string>& names : named) keys.insert(places_of(names, target.remote));
+  return keys;
+}
+
+// Under a parent's name, the publisher announces the parent's identity but sends the partition's, with NULL
+// for the other columns, or no old row if that key has stayed. Empty if the change cannot be of that kind.
+RowApplier::Key RowApplier::leaf_key_in(Target& target, const RowChange& change) {
+  if (target.is_own_key || change.action == RowChange::kInsert) return {};
+  const auto is_null = [&](std::size_t at) { return change.before[at].kind == Field::kNull; };
+  const bool falls_short = change.before.empty() ? target.key.size() == target.remote.columns.size()
+                                                 : std::ranges::any_of(target.key, is_null);
+  if (!falls_short && !target.key.empty()) return {};
+  if (!target.leaf_keys) target.leaf_keys = read_leaf_keys(target);
+  if (change.before.empty()) return target.leaf_keys->size() == 1 ? *target.leaf_keys->begin() : Key();
+  Key sent;
+  for (std::size_t at = 0; at < change.before.size(); ++at) {
+    if (!is_null(at)) sent.push_back(at);
+  }
+  return target.leaf_keys->contains(sent) ? sent : Key();
 }
 
 void RowApplier::lay_out(const Target& target, const RowChange& change, Match match) {
@@ -180,6 +199,7 @@ void RowApplier::lay_out(const Target& target, const RowChange& change, Match ma
   for (const std::size_t at : target.key_for(match)) {
     const Field& field = change.identity()[at];
     form_ += static_cast<char>(field.kind);
+    if (match == Match::kLeafKey) form_ += std::to_string(at);
     if (field.kind != Field::kNull) add(field);
   }
 }
@@ -257,18 +277,20 @@ void RowApplier::anticipate(const RowChange& change) {
 
 void RowApplier::apply(const RowChange& change, Lsn commit) {
   Target& target = target_of(change.relation);
-  if (commit < target.wanted_from) return;
+  if (!target.needs(commit)) return;
   if (!fits(change, target.remote))
     throw SqlError(sql::sqlstate::kProtocolViolation,
                    "the publisher sent a row with a wrong number of columns");
+  target.leaf_key = leaf_key_in(target, change);
   session_.as_owner_of(*target.table, [&] {
-    if (!target.spelled.empty() && write(target, change, Match::kIdentical)) return;
-    if (write(target, change, Match::kEqual)) return;
-    // Under a parent's name, the publisher announces the parent's identity but sends the partition's.
-    if (target.leaf_key.empty() || has_old_values_beyond(change, target.leaf_key))
-      throw missing_row(target, change);
-    require_unambiguous(target, change);
-    if (!write(target, change, Match::kLeafKey)) throw missing_row(target, change);
+    if (target.leaf_key.empty()) {
+      if (!target.spelled.empty() && write(target, change, Match::kIdentical)) return;
+      if (write(target, change, Match::kEqual)) return;
+    } else {
+      require_unambiguous(target, change);
+      if (write(target, change, Match::kLeafKey)) return;
+    }
+    throw missing_row(target, change);
   });
 }
 
@@ -312,7 +334,7 @@ void RowApplier::apply(const incoming::Truncation& truncation, Lsn commit) {
   std::set<sql::Oid> owners;
   for (const std::uint32_t relation : truncation.relations) {
     const Target& target = target_of(relation);
-    if (commit < target.wanted_from) continue;
+    if (!target.needs(commit)) continue;
     names.push_back(name_of(target.remote));
     catalogs.push_back(target.catalog);
     if (!has_truncate_triggers(*target.catalog, *target.table)) continue;

@@ -3,16 +3,14 @@
 
 #include <unordered_map>
 
-#include "changes/subscriber/incoming.h"
-#include "changes/subscriber/local_session.h"
+#include "changes/subscriber/coverage.h"
 
 namespace tideline::changes {
 
 class RowApplier {
  public:
-  // `copied_at` has each subscribed table, with the position before which it needs no commit.
-  RowApplier(LocalSession& session, const Assignment& assignment, std::map<sql::Oid, Lsn> copied_at)
-      : session_(session), assignment_(assignment), copied_at_(std::move(copied_at)) {}
+  RowApplier(LocalSession& session, const Assignment& assignment, Coverage::Progress progress)
+      : session_(session), assignment_(assignment), coverage_(session, assignment, std::move(progress)) {}
 
   void learn(const incoming::Relation& relation);
   // A hint that apply() will follow. See Session::anticipate().
@@ -22,27 +20,31 @@ class RowApplier {
   void apply(const incoming::Truncation& truncation, Lsn commit);
 
  private:
+  using Key = std::vector<std::size_t>;  // Remote columns.
   enum class Match : char { kIdentical = 'i', kEqual = 'e', kLeafKey = 'l' };
 
   struct Target {
-    [[nodiscard]] const std::vector<std::size_t>& key_for(Match match) const {
-      return match == Match::kLeafKey ? leaf_key : key;
-    }
+    [[nodiscard]] const Key& key_for(Match match) const { return match == Match::kLeafKey ? leaf_key : key; }
+    // Throws if it is needed, and cannot be applied.
+    [[nodiscard]] bool needs(Lsn commit) const;
 
     incoming::Relation remote;
+    std::optional<std::set<Key>> leaf_keys;  // Those of its partitions, once a change has needed them.
+    Key leaf_key;                            // The one that the present change may have sent.
     // The rest is as of this catalog.
     sql::CatalogPtr catalog;
-    const sql::Table* table = nullptr;
-    Lsn wanted_from;
-    std::vector<std::size_t> key;       // The remote columns by which a row is found.
-    std::vector<std::size_t> leaf_key;  // That of its partitions, if only they have one.
-    std::set<std::size_t> spelled;      // Those in which two rows may be equal yet differ, as 1.0 and 1.00.
+    const sql::Table* table = nullptr;  // Null only if no change can be applied.
+    Coverage::Need need;
+    Key key;  // By which a row is found.
+    bool is_own_key = false;
+    std::set<std::size_t> spelled;  // Those in which two rows may be equal yet differ, as 1.0 and 1.00.
     std::map<std::string, std::string> statements;  // Their names, by form.
   };
 
   Target& target_of(std::uint32_t relation);
   void resolve(Target& target);
-  void require_unpublished(const incoming::Relation& relation);
+  [[nodiscard]] std::set<Key> read_leaf_keys(const Target& target);
+  [[nodiscard]] Key leaf_key_in(Target& target, const incoming::RowChange& change);
   void forget_statements(Target& target);
   // Sets `form_` and `parameters_`.
   void lay_out(const Target& target, const incoming::RowChange& change, Match match);
@@ -58,7 +60,7 @@ class RowApplier {
 
   LocalSession& session_;
   const Assignment& assignment_;
-  std::map<sql::Oid, Lsn> copied_at_;
+  const Coverage coverage_;
   std::unordered_map<std::uint32_t, Target> targets_;
   std::uint64_t statements_made_ = 0;
   std::string form_;  // All that the text of a change's statement depends on.

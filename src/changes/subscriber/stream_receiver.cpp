@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "changes/message.h"
 #include "changes/subscriber/row_applier.h"
+#include "changes/subscriber/tail_check.h"
 #include "pages/pages.h"
 
 namespace tideline::changes {
@@ -23,12 +24,13 @@ constexpr std::size_t kBatchBytes = kMiB;
 class StreamReceiver {
  public:
   StreamReceiver(const Assignment& assignment, LocalSession& session, PublisherLink& link,
-                 const std::map<sql::Oid, sql::PublisherPosition>& progress)
+                 const sql::PublisherPosition& stored, Lsn slot_position)
       : assignment_(assignment),
         session_(session),
         link_(link),
-        rows_(session, assignment, positions_of_copies(progress)),
-        stored_(progress.at(sql::kStreamEntry)),
+        rows_(session, assignment, session.progress()),
+        tail_(stored, slot_position),
+        stored_(stored),
         passed_(stored_.position),
         stored_by_(session.runtime().transaction.dependency()) {}
 
@@ -61,14 +63,6 @@ class StreamReceiver {
   }
 
  private:
-  [[nodiscard]] std::map<sql::Oid, Lsn> positions_of_copies(
-      const std::map<sql::Oid, sql::PublisherPosition>& progress) const {
-    std::map<sql::Oid, Lsn> positions;
-    for (const auto& [oid, table] : assignment_.subscription.tables)
-      positions[oid] = progress.contains(table.entry) ? progress.at(table.entry).position : Lsn();
-    return positions;
-  }
-
   void receive_batch() {
     batch_.clear();
     if (bytes_.capacity() > 4 * kBatchBytes) Bytes().swap(bytes_);
@@ -86,20 +80,28 @@ class StreamReceiver {
     if (!holds)
       throw SqlError(sql::sqlstate::kProtocolViolation, "the publisher sent a message out of order");
   }
-  [[nodiscard]] bool skips() const { return open_commit_ == Lsn(assignment_.subscription.skipped_commit); }
+  [[nodiscard]] bool skips() const {
+    return repeats_ || open_commit_ == Lsn(assignment_.subscription.skipped_commit);
+  }
 
   void take(const incoming::Remark& /*remark*/) {}
   void take(const incoming::Relation& relation) { rows_.learn(relation); }
 
   void take(const incoming::Keepalive& keepalive) {
     owes_reply_ = owes_reply_ || keepalive.wants_reply;
-    if (!open_commit_) passed_ = std::max(passed_, position_);
+    if (open_commit_) return;
+    tail_.pass(position_);
+    passed_ = std::max(passed_, position_);
   }
 
   void take(const incoming::Begin& begin) {
-    require_order(!open_commit_ && begin.commit >= stored_.position);
+    require_order(!open_commit_);
+    repeats_ = tail_.is_repeated(begin);
+    require_order(repeats_ || begin.commit >= stored_.position);
     open_commit_ = begin.commit;
-    session_.begin();
+    stored_.tail.start = begin.commit;
+    stored_.tail.commit_time = begin.time;
+    if (!repeats_) session_.begin();
   }
 
   // A row's change, or a truncation.
@@ -110,6 +112,8 @@ class StreamReceiver {
 
   void take(const incoming::Commit& commit) {
     require_order(open_commit_ && commit.end > *open_commit_);
+    tail_.pass(commit.end);
+    if (repeats_) return open_commit_.reset();
     store(commit.end);
     if (skips()) {
       report_warning("subscription.skipped",
@@ -136,7 +140,7 @@ class StreamReceiver {
       session_.begin();
       store(passed_);
     }
-    if (stored_.position > (unsaved_.empty() ? saved_ : unsaved_.back().second))
+    if (tail_.is_done() && stored_.position > (unsaved_.empty() ? saved_ : unsaved_.back().second))
       unsaved_.emplace_back(stored_by_, stored_.position);
     const Lsn saved_here = session_.runtime().services.database.cache().log().saved().get();
     const Lsn before = saved_;
@@ -166,13 +170,15 @@ class StreamReceiver {
     const bool has_applied = last_commit_time_ > 0;
     shown.lag =
         is_idle || !has_applied ? Duration() : 1us * std::max<std::int64_t>(0, time - last_commit_time_);
-    if ((has_applied || is_idle) && stored_.position >= shown.failed_before) shown.error.reset();
+    if ((has_applied || is_idle) && tail_.is_done() && stored_.position >= shown.failed_before)
+      shown.error.reset();
   }
 
   const Assignment& assignment_;
   LocalSession& session_;
   PublisherLink& link_;
   RowApplier rows_;
+  TailCheck tail_;
   Bytes bytes_;
   std::vector<incoming::Message> batch_;
 
@@ -183,6 +189,7 @@ class StreamReceiver {
   Lsn received_;
   Lsn position_;  // Of the present message.
   std::optional<Lsn> open_commit_;
+  bool repeats_ = false;                     // That commit is here already.
   Lsn stored_by_;                            // The commit of this shard that wrote stored_.
   std::deque<std::pair<Lsn, Lsn>> unsaved_;  // Some such commits, each with what it stored.
 
@@ -199,10 +206,8 @@ class StreamReceiver {
 }  // namespace
 
 void receive_stream(const Assignment& assignment, LocalSession& session, PublisherLink& link,
-                    std::uint32_t timeline) {
-  std::map<sql::Oid, sql::PublisherPosition> progress = session.progress();
-  progress.at(sql::kStreamEntry).timeline = timeline;
-  StreamReceiver(assignment, session, link, progress).run();
+                    const sql::PublisherPosition& stored, Lsn slot_position) {
+  StreamReceiver(assignment, session, link, stored, slot_position).run();
 }
 
 }  // namespace tideline::changes

@@ -6,6 +6,6 @@ namespace tideline::changes {
 
 // Applies the stream that `link` has started, and confirms what is saved. It ends only by throwing.
 [[noreturn]] void receive_stream(const Assignment& assignment, LocalSession& session, PublisherLink& link,
-                                 std::uint32_t timeline);
+                                 const sql::PublisherPosition& stored, Lsn slot_position);
 
 }  // namespace tideline::changes

@@ -1,9 +1,11 @@
 #include "changes/subscriber/subscription_worker.h"
 
+#include "base/checksum.h"
 #include "base/logging.h"
 #include "changes/subscriber/first_copy.h"
 #include "changes/subscriber/publisher_catalog.h"
 #include "changes/subscriber/stream_receiver.h"
+#include "changes/subscriber/tail_check.h"
 #include "runtime/backoff.h"
 
 namespace tideline::changes {
@@ -14,9 +16,6 @@ using sql::sqlstate::kNotInPrerequisiteState;
 
 constexpr Duration kShortestPause = 100ms;
 constexpr Duration kLongestPause = 5s;
-constexpr std::string_view kCopyAnew = "Drop the subscription, empty its tables, and create it again.";
-// The evidence goes as the publisher writes more, so this one disables the subscription.
-constexpr sql::SqlState kPublisherWentBack = "55T01";
 
 void require_own_slot(const sql::Subscription& subscription, const sql::Catalog& catalog) {
   if (subscription.shard_id == catalog.shard_id) return;
@@ -41,12 +40,12 @@ void require_same_history(PublisherLink& link, const sql::PublisherPosition& sto
                  end < present.position ? " on the timeline that was followed" : "", stored.position);
 }
 
-// A publisher would begin at the slot's position without a word.
-void require_no_gap(const Assignment& assignment, const std::stop_token& stop, Lsn stored) {
+// A publisher would begin at the slot's position without a word. Gives that position.
+Lsn require_no_gap(const Assignment& assignment, const std::stop_token& stop, Lsn stored) {
   PublisherLink link = assignment.connect(PublisherLink::Kind::kPlain, stop);
   require_publications(link, assignment.subscription);
   const Lsn confirmed = confirmed_position_of(link, assignment.subscription.slot);
-  if (confirmed <= stored) return;
+  if (confirmed <= stored) return confirmed;
   throw SqlError(kNotInPrerequisiteState,
                  "changes would be missed: this shard has them up to {}, but slot \"{}\" has moved on to {}",
                  stored, assignment.subscription.slot, confirmed)
@@ -55,17 +54,26 @@ void require_no_gap(const Assignment& assignment, const std::stop_token& stop, L
       .with_hint(std::string(kCopyAnew));
 }
 
-std::string start_command(const sql::Subscription& subscription, Lsn from, int major_version) {
+std::string options_of_stream(const sql::Subscription& subscription, int major_version) {
   std::string names;
   // Replication commands know no backslashes.
   for (const char letter : quoted_list(subscription.publications))
     names.append(letter == '\'' ? 2 : 1, letter);
   if (subscription.origin == "none" && major_version < 16)
     throw sql::unsupported("origin = none before PostgreSQL 16");
-  return fmt::format(
-      "START_REPLICATION SLOT \"{}\" LOGICAL {} (proto_version '1', publication_names '{}'{}{})",
-      subscription.slot, from, names, subscription.binary && major_version >= 14 ? ", binary 'true'" : "",
-      subscription.origin == "none" ? ", origin 'none'" : "");
+  return fmt::format("publication_names '{}'{}", names,
+                     subscription.origin == "none" ? ", origin 'none'" : "");
+}
+
+void start_stream(PublisherLink& link, const sql::Subscription& subscription,
+                  sql::PublisherPosition& stored) {
+  const std::string options = options_of_stream(subscription, link.major_version());
+  const std::uint32_t checksum = crc32c(options) | 1;
+  // Other options choose other commits. A shard that gives up commits gives up their slots.
+  if (stored.tail.options != checksum || link.is_tideline()) stored.tail = {checksum, stored.position};
+  link.start_copy(fmt::format("START_REPLICATION SLOT \"{}\" LOGICAL {} (proto_version '1', {}{})",
+                              subscription.slot, stored.tail.start, options,
+                              subscription.binary && link.major_version() >= 14 ? ", binary 'true'" : ""));
 }
 
 [[noreturn]] void copy_and_apply(const Assignment& assignment, const std::stop_token& stop) {
@@ -92,9 +100,11 @@ std::string start_command(const sql::Subscription& subscription, Lsn from, int m
     if (shown.error && shown.error->sqlstate == kConnectionFailure) shown.error.reset();
   });
   copy_new_tables(assignment, session, stored.system_id);
-  link.start_copy(start_command(subscription, stored.position, link.major_version()));
-  require_no_gap(assignment, session.ended(), stored.position);  // Only now can nobody else move the slot.
-  receive_stream(assignment, session, link, present.timeline);
+  stored.timeline = present.timeline;
+  start_stream(link, subscription, stored);
+  // Only now can nobody else move the slot.
+  const Lsn slot_position = require_no_gap(assignment, session.ended(), stored.position);
+  receive_stream(assignment, session, link, stored, slot_position);
 }
 
 sql::Diagnostic failure_of(const std::function<void()>& work) try {

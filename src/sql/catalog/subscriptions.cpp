@@ -7,21 +7,42 @@ namespace {
 
 constexpr Format kProgressFormat{"TLSUBPOS", 1};
 
+PublisherPosition decode_progress(ByteView stored) {
+  Decoder in(must(kProgressFormat.open(stored)));
+  PublisherPosition read{std::string(in.get_sized()), in.get<Lsn>()};
+  if (in.finished()) return read;  // As 0.5.0 writes it.
+  read.timeline = in.get<std::uint32_t>();
+  read.tail = {in.get<std::uint32_t>(), in.get<Lsn>(), in.get<std::int64_t>()};
+  while (in.ok() && !in.finished()) read.sources.insert(in.get<Oid>());
+  return read;
+}
+
 }  // namespace
 
 std::optional<PublisherPosition> read_progress(txn::Transaction& transaction, const txn::Snapshot& snapshot,
                                                const Subscription& subscription, Oid entry) {
   txn::Row row;
   if (!must(transaction.get(snapshot, subscription.tree, bytes_of(entry), row))) return std::nullopt;
-  Decoder in(must(kProgressFormat.open(row.value)));
-  return PublisherPosition{std::string(in.get_sized()), in.get<Lsn>(),
-                           in.finished() ? 0 : in.get<std::uint32_t>()};
+  return decode_progress(row.value);
+}
+
+std::map<Oid, PublisherPosition> read_all_progress(txn::Transaction& transaction,
+                                                   const Subscription& subscription) {
+  std::map<Oid, PublisherPosition> all;
+  const txn::Snapshot snapshot = must(transaction.latest_snapshot());
+  txn::Cursor cursor = transaction.scan(snapshot, subscription.tree);
+  while (const txn::Row* row = must(cursor.next()))
+    all[Decoder(row->key).get<Oid>()] = decode_progress(row->value);
+  return all;
 }
 
 void write_progress(txn::Transaction& transaction, const Subscription& subscription, Oid entry,
                     const PublisherPosition& reached) {
   Bytes plain;
-  Encoder(plain).put_sized(reached.system_id).put(reached.position).put(reached.timeline);
+  Encoder out(plain);
+  out.put_sized(reached.system_id).put(reached.position).put(reached.timeline);
+  out.put(reached.tail.options).put(reached.tail.start).put(reached.tail.commit_time);
+  for (const Oid source : reached.sources) out.put(source);
   const Bytes value = kProgressFormat.seal(plain);
   transaction.leave_out_of_summaries(subscription.tree);
   transaction.mark_as_unlisted();

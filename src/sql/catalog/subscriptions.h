@@ -2,6 +2,8 @@
 // written in the same transactions as the rows, and so shares their fate.
 #pragma once
 
+#include <set>
+
 #include "sql/catalog/records.h"
 
 namespace tideline::sql {
@@ -42,11 +44,21 @@ void fields(auto& io, Is<Subscription> auto& x) {
   io.optional();
 }
 
+// The end of a stream, by which a publisher's log is known again. From `start` on there was at most one
+// commit, which began just there.
+struct StreamTail {
+  std::uint32_t options = 0;  // A checksum of those that choose the commits. Zero if nothing is known.
+  Lsn start;
+  std::int64_t commit_time = 0;  // Zero if there was none.
+};
+
 // Every commit that begins before `position` in the log of that publisher is here.
 struct PublisherPosition {
   std::string system_id;
   Lsn position;
   std::uint32_t timeline = 0;  // PostgreSQL's, or zero if it is not known.
+  StreamTail tail;             // Of the stream.
+  std::set<Oid> sources;       // Of a copy: the publisher's table and its partitions, as of then.
 };
 
 // The stream's entry. A table's says as of when it was copied, or has no position if only a part was.
@@ -55,6 +67,9 @@ inline constexpr Oid kStreamEntry = 0;
 [[nodiscard]] std::optional<PublisherPosition> read_progress(txn::Transaction& transaction,
                                                              const txn::Snapshot& snapshot,
                                                              const Subscription& subscription, Oid entry);
+// By entry, with those of tables that have left.
+[[nodiscard]] std::map<Oid, PublisherPosition> read_all_progress(txn::Transaction& transaction,
+                                                                 const Subscription& subscription);
 // The caller holds the subscription's lock, weakly at least.
 void write_progress(txn::Transaction& transaction, const Subscription& subscription, Oid entry,
                     const PublisherPosition& reached);

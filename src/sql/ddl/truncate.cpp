@@ -101,6 +101,21 @@ void replace_trees(SchemaChange& change, const PgQuery__TruncateStmt& statement,
   }
 }
 
+// The publisher has no such triggers, so its commit may write a table and then truncate it.
+void fire_deferred_triggers(Runtime& runtime, const PgQuery__TruncateStmt& statement) {
+  std::vector<Oid> deferred;
+  SchemaChange::run(runtime, [&](SchemaChange& change) {
+    deferred.clear();
+    for (const Oid table : lock_named_tables(change, statement)) {
+      for (const Trigger& trigger : change.catalog().tables.at(table)->triggers) {
+        if (trigger.initially_deferred) deferred.push_back(trigger.oid);
+      }
+    }
+  });
+  runtime.events.set_deferred(deferred, false);
+  runtime.events.set_deferred(deferred, true);
+}
+
 }  // namespace
 
 void give_empty_trees(SchemaChange& change, Table& table) {
@@ -116,6 +131,8 @@ void give_empty_trees(SchemaChange& change, Table& table) {
 // A schema change may be undone and made again, so no trigger fires inside one.
 void truncate_tables(Runtime& runtime, const PgQuery__TruncateStmt& statement) {
   runtime.require_writable("TRUNCATE TABLE");
+  if (runtime.is_replica() && runtime.trigger_depth == 0 && runtime.events.has_deferrable_triggers())
+    fire_deferred_triggers(runtime, statement);
   std::vector<Oid> tables;
   bool awaits_triggers = false;
   SchemaChange::run(runtime, [&](SchemaChange& change) {

@@ -127,8 +127,13 @@ void Notifier::add(Action action, std::string_view channel, std::string_view pay
   std::string entry(1, static_cast<char>(action));
   entry.append(channel).append(1, '\0').append(payload);
   if (distinct_.contains(entry)) return;
-  if (pending_memory_.bytes() + entry.size() > exchange_.limit_ / 2)
-    throw SqlError(sqlstate::kLimitExceeded, "too many notifications in one transaction");
+  if (pending_memory_.bytes() + entry.size() > exchange_.limit_ / 2) {
+    // A subscription cannot split its transaction. So the listeners are closed, which tells them of the gap.
+    if (action != Action::kNotify || !runtime_.is_replica())
+      throw SqlError(sqlstate::kLimitExceeded, "too many notifications in one transaction");
+    entry = {static_cast<char>(Action::kOverflow), '\0'};
+    if (distinct_.contains(entry)) return;
+  }
   pending_memory_.add(entry.size() + kOverheadBytes);
   pending_.push_back(std::move(entry));
   if (action == Action::kNotify) distinct_.insert(pending_.back());
@@ -188,8 +193,10 @@ void Notifier::commit() {
   if (pending_memory_.bytes() > kMiB) step_aside();
   const auto sent = std::make_shared<SentNotifications>(Lsn(), session_, pending_memory_.bytes());
   sent->messages.reserve(distinct_.size());
+  bool overflowed = false;
   for (const std::string& entry : pending_) {
     if (Action{entry[0]} == Action::kNotify) sent->messages.emplace_back(parts_of(entry));
+    overflowed = overflowed || Action{entry[0]} == Action::kOverflow;
   }
   {
     const MutexLock in_order(exchange_.commit_order_);
@@ -197,10 +204,13 @@ void Notifier::commit() {
     const MutexLock lock(exchange_.mutex_);
     try {
       change_channels();
-      exchange_.publish(sent);
+      if (!overflowed) exchange_.publish(sent);
     } catch (const std::bad_alloc&) {  // The commit stands, so any listener may have missed something.
       has_listened_ = true;
       exchange_.drop(queue_);
+      overflowed = true;
+    }
+    if (overflowed) {
       for (const auto& [session, queue] : exchange_.queues_) exchange_.drop(*queue);
     }
   }

@@ -93,7 +93,7 @@ class Notifier final : public Mailbox {
   void take(Lsn through, const Deliver& deliver);
 
  private:
-  enum class Action : char { kListen, kUnlisten, kNotify };
+  enum class Action : char { kListen, kUnlisten, kNotify, kOverflow };
 
   void require_primary(std::string_view action) const;
   void add(Action action, std::string_view channel, std::string_view payload = {});

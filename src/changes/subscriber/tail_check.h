@@ -1,0 +1,38 @@
+// PostgreSQL may start from an old disk on the same timeline, and write other commits at the same positions.
+// So a stream begins at the last commit that is here, which must come again, and no other that is not here.
+#pragma once
+
+#include "changes/subscriber/incoming.h"
+#include "sql/catalog/subscriptions.h"
+
+namespace tideline::changes {
+
+// The evidence may go as the publisher writes more, so this one disables the subscription.
+inline constexpr sql::SqlState kPublisherWentBack = "55T01";
+inline constexpr std::string_view kCopyAnew = "Drop the subscription, empty its tables, and create it again.";
+
+// Throws kPublisherWentBack.
+class TailCheck {
+ public:
+  // A slot lies on its log's disk, so the log before `slot_position` is the one that was followed.
+  TailCheck(const sql::PublisherPosition& stored, Lsn slot_position)
+      : tail_(stored.tail),
+        end_(stored.position),
+        checked_(std::max(tail_.start, slot_position)),
+        awaits_commit_(tail_.commit_time != 0 && slot_position <= tail_.start) {}
+
+  // Until then a confirmation would destroy the evidence.
+  [[nodiscard]] bool is_done() const { return checked_ >= end_; }
+  // Whether the transaction is here already.
+  [[nodiscard]] bool is_repeated(const incoming::Begin& begin);
+  // Every commit before this has been sent.
+  void pass(Lsn position);
+
+ private:
+  sql::StreamTail tail_;
+  Lsn end_;
+  Lsn checked_;
+  bool awaits_commit_;
+};
+
+}  // namespace tideline::changes

@@ -1,0 +1,65 @@
+"""A publisher that has lost commits is noticed without a new timeline, however far it has written since."""
+
+import os
+import signal
+
+import psycopg
+import pytest
+from harness import eventually, sql
+from postgres import running_postgres
+from test_subscription_set_ups import PLAIN, outcome, subscribe
+from test_subscriptions import await_error, catch_up
+
+from tests.cluster import test_subscription_set_ups
+
+FILLER = "SELECT pg_logical_emit_message(true, 'filler', repeat('x', {}))"
+
+source = test_subscription_set_ups.source
+
+
+def crash(server):
+    question = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
+    [(pid,)] = sql(server, question)
+    os.kill(pid, signal.SIGKILL)
+
+    def takes_writes():
+        try:
+            return sql(server, f"{question} AND pid <> {pid} AND NOT pg_is_in_recovery()")
+        except psycopg.OperationalError:
+            return False
+
+    eventually("it takes writes", takes_writes)
+
+
+def make_primary_of_same_timeline(copy, folder):
+    (folder / "data/standby.signal").unlink()
+    crash(copy)
+    sql(copy, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+
+
+@pytest.mark.parametrize(("lost", "new"), [(1000, 1), (1000, 0), (0, 1)])
+def test_a_publisher_that_starts_from_an_old_disk_stops_it(lone_node, source, folder, lost, new):
+    subscribe(lone_node, source, PLAIN, "TABLE t", "WITH (copy_data = false)")
+    with running_postgres(folder / "old", "-c wal_level=logical", copy_of=source) as old:
+        make_primary_of_same_timeline(old, folder / "old")
+        sql(source, FILLER.format(1_000_000))
+        sql(source, f"INSERT INTO t SELECT generate_series(1, {lost})")
+        assert outcome(lone_node, source) == "caught up"
+        sql(old, f"INSERT INTO t SELECT -generate_series(1, {new})")
+        sql(old, FILLER.format(4_000_000))
+        for statement in (f"CONNECTION '{old}'", "ENABLE"):
+            lone_node.sql(f"ALTER SUBSCRIPTION s {statement}")
+            await_error(lone_node, "is not the one that was followed")
+            eventually(
+                "it is disabled", lambda: lone_node.sql("SELECT 1 FROM pg_subscription WHERE NOT subenabled")
+            )
+
+
+def test_a_publisher_that_merely_crashes_does_not(lone_node, source):
+    subscribe(lone_node, source, "CREATE TABLE t (id int)", "TABLE t")
+    for payment in range(3):
+        sql(source, f"INSERT INTO t VALUES ({payment})")
+        catch_up(lone_node.conninfo(), source)
+        crash(source)  # Its slot goes back to where it was last stored.
+    catch_up(lone_node.conninfo(), source)
+    assert lone_node.sql("SELECT id FROM t ORDER BY 1") == [(0,), (1,), (2,)]

@@ -1,0 +1,94 @@
+"""Changes bear the names and identities of their time, which need not be those of the subscription."""
+
+import pytest
+from harness import sql
+from test_subscription_set_ups import PLAIN, on_both, outcome, subscribe
+from test_subscriptions import catch_up
+
+from tests.cluster import test_subscription_set_ups
+
+BY_DAY = """CREATE TABLE t (id int NOT NULL, day int, note text) PARTITION BY LIST (day);
+    CREATE TABLE t1 PARTITION OF t (PRIMARY KEY (id)) FOR VALUES IN (1);
+    CREATE TABLE rest PARTITION OF t (PRIMARY KEY (id)) DEFAULT;
+    ALTER TABLE t REPLICA IDENTITY FULL"""
+VIA_ROOT = "ALL TABLES WITH (publish_via_partition_root)"
+ATTACH = "ALTER TABLE t ATTACH PARTITION t2 FOR VALUES IN (2)"
+
+source = test_subscription_set_ups.source
+
+
+def follow_and_pause(shard, source, schema, published):
+    subscribe(shard, source, schema, published)
+    assert outcome(shard, source) == "caught up"
+    shard.sql("ALTER SUBSCRIPTION s DISABLE")
+
+
+@pytest.mark.parametrize("kind", ["postgresql", "shard"])
+def test_a_table_that_is_filled_and_then_attached_must_be_attached_here(lone_node, new_shard, request, kind):
+    if kind == "shard":
+        source = new_shard("source").up(standbys=0).conninfo()
+    else:
+        source = request.getfixturevalue("source")
+    follow_and_pause(lone_node, source, BY_DAY, VIA_ROOT)
+    on_both(lone_node, source, "CREATE TABLE t2 (LIKE t1 INCLUDING ALL)")
+    for statement in ("INSERT INTO t2 VALUES (1, 2), (2, 2)", ATTACH, "DELETE FROM t WHERE id = 2"):
+        sql(source, statement)
+    lone_node.sql("ALTER SUBSCRIPTION s ENABLE")
+    assert "are now published as" in outcome(lone_node, source)
+    lone_node.sql(ATTACH)
+    catch_up(lone_node.conninfo(), source)
+    assert lone_node.sql("SELECT id FROM t") == [(1,)]
+
+
+def test_a_table_that_was_attached_before_the_first_copy_is_not_doubled(lone_node, source):
+    subscribe(lone_node, source, BY_DAY, VIA_ROOT, "WITH (enabled = false)")
+    on_both(lone_node, source, "CREATE TABLE t2 (LIKE t1)")
+    sql(source, "INSERT INTO t2 VALUES (1, 2)")
+    on_both(lone_node, source, ATTACH)
+    lone_node.sql("ALTER SUBSCRIPTION s ENABLE")
+    assert outcome(lone_node, source) == "caught up"
+    assert lone_node.sql("SELECT id FROM t") == [(1,)]
+
+
+@pytest.mark.parametrize("copies", [False, True])
+@pytest.mark.parametrize("via_root", [False, True])
+def test_a_backlog_outlasts_a_change_of_the_published_names(lone_node, source, via_root, copies):
+    follow_and_pause(lone_node, source, BY_DAY, f"TABLE t WITH (publish_via_partition_root = {via_root})")
+    sql(source, "INSERT INTO t VALUES (1, 1)")
+    sql(source, f"ALTER PUBLICATION feed SET (publish_via_partition_root = {not via_root})")
+    lone_node.sql(f"ALTER SUBSCRIPTION s REFRESH PUBLICATION WITH (copy_data = {copies})")
+    lone_node.sql("ALTER SUBSCRIPTION s ENABLE")
+    assert outcome(lone_node, source) == "caught up"
+    assert lone_node.sql("SELECT id FROM t") == [(1,)]
+
+
+def test_a_table_that_is_filled_and_then_renamed_must_be_copied(lone_node, source):
+    follow_and_pause(lone_node, source, PLAIN, "ALL TABLES")
+    on_both(lone_node, source, "CREATE TABLE fresh (LIKE t INCLUDING ALL)")
+    sql(source, "INSERT INTO fresh VALUES (1); DROP TABLE t; ALTER TABLE fresh RENAME TO t")
+    lone_node.sql("ALTER SUBSCRIPTION s ENABLE")
+    assert "are now published as" in outcome(lone_node, source)
+    lone_node.sql(f"DROP TABLE t, fresh; {PLAIN}; ALTER SUBSCRIPTION s REFRESH PUBLICATION")
+    catch_up(lone_node.conninfo(), source)
+    assert lone_node.sql("TABLE t") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "here", [BY_DAY, "CREATE TABLE t (id int, day int, note text)"], ids=["alike", "plain"]
+)
+def test_a_deletion_does_not_take_a_row_of_another_partition(lone_node, source, here):
+    sql(source, BY_DAY)
+    lone_node.sql(here)
+    subscribe(lone_node, source, "SELECT", VIA_ROOT, "WITH (copy_data = false)")
+    sql(source, "INSERT INTO t VALUES (1, 1, 'deleted'), (1, NULL, NULL)")
+    sql(source, "DELETE FROM t WHERE day = 1")
+    assert "several partitions" in outcome(lone_node, source)
+    assert lone_node.sql("SELECT count(*) FROM t") == [(2,)]
+
+
+def test_a_row_with_a_large_value_is_found_by_its_partitions_key(lone_node, source):
+    subscribe(lone_node, source, BY_DAY, VIA_ROOT, "WITH (copy_data = false)")
+    sql(source, "INSERT INTO t SELECT 1, 5, string_agg(md5(n::text), '') FROM generate_series(1, 500) n")
+    sql(source, "UPDATE t SET day = 6")
+    assert outcome(lone_node, source) == "caught up"
+    assert lone_node.sql("TABLE t") == sql(source, "TABLE t")
