@@ -175,6 +175,21 @@ Result<> check_certificate(const std::string& chain, const std::string& authorit
               X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
 }
 
+Result<> check_client_certificate(const std::string& chain, const std::string& key) {
+  const Certificate leaf = next_certificate(memory_of(chain));
+  TRY(require(leaf != nullptr, "read the certificate"));
+  const openssl::Owned<EVP_PKEY, EVP_PKEY_free> own(
+      PEM_read_bio_PrivateKey(memory_of(key).get(), nullptr, nullptr, nullptr));
+  TRY(require(own != nullptr && X509_check_private_key(leaf.get(), own.get()) == 1,
+              "match the certificate with its key"));
+  if (X509_check_purpose(leaf.get(), X509_PURPOSE_SSL_CLIENT, 0) != 1)
+    return fail(ErrorCode::kInvalid,
+                "the certificate is not for clients; it needs the extended key usage clientAuth");
+  if (X509_cmp_timeframe(nullptr, X509_get0_notBefore(leaf.get()), X509_get0_notAfter(leaf.get())) != 0)
+    return fail(ErrorCode::kInvalid, "the certificate has expired, or is not yet valid");
+  return {};
+}
+
 std::vector<std::chrono::sys_seconds> certificate_ends(const std::string& text) {
   std::vector<std::chrono::sys_seconds> ends;
   const Memory memory = memory_of(text);

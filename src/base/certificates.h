@@ -29,6 +29,9 @@ struct Identity {
 [[nodiscard]] Result<> check_certificate(const std::string& chain, const std::string& authorities,
                                          const std::string& host);
 
+// Whether a server that trusts its issuer would accept `chain` from a client that has `key`. Both are in PEM.
+[[nodiscard]] Result<> check_client_certificate(const std::string& chain, const std::string& key);
+
 // When each certificate in a PEM text stops being valid.
 [[nodiscard]] std::vector<std::chrono::sys_seconds> certificate_ends(const std::string& text);
 

@@ -18,6 +18,7 @@
 #include "runtime/ownership.h"
 #include "runtime/promise.h"
 #include "runtime/task.h"
+#include "shard/etcd_tls.h"
 
 namespace tideline::cli {
 namespace {
@@ -29,17 +30,43 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// etcd reads its certificate at each handshake. So it gets a copy, which changes only once the node has
+// accepted the files. The key is in the same file, so that both change at once.
+Path etcd_identity_copy(const Config& config) { return config.data_dir.string() + ".etcd-identity"; }
+
+Result<> give_etcd_its_identity(const Config& config, const EtcdTls::Texts& texts) {
+  const Path copy = etcd_identity_copy(config);
+  const std::string identity = texts.certificate + "\n" + texts.key;
+  return read_file(copy) == identity ? Result<>() : replace_file(copy, identity);  // The disk may be full.
+}
+
+Result<EtcdTls::Texts> accept_etcd_tls(const Config& config) {
+  EtcdTls::Texts texts = TRY(EtcdTls::read(config.etcd_tls));
+  if (texts.certificate.empty()) return texts;
+  if (const Result<> checked = check_client_certificate(texts.certificate, texts.key); !checked)
+    return fail(checked.error().context("etcd_cert_file"));
+  const auto member = config.etcd_peers.find(config.name);
+  if (member != config.etcd_peers.end() && read_file(etcd_identity_copy(config))) {
+    TRY(check_certificate(texts.certificate, texts.authority, member->second.host));
+    TRY(give_etcd_its_identity(config, texts));
+  }
+  return texts;
+}
+
 // Nothing changes unless all of it is sound.
-Result<> reload(const ShardChoice& choice, TlsContext* tls, Node& node, admin::Server& server) {
+Result<> reload(const ShardChoice& choice, const Config& running, Node& node, admin::Server& server) {
   const Config config = TRY(choice.load());
   TRY(config.check_for_serving());
-  if (config.uses_tls() != (tls != nullptr))
+  if (config.uses_tls() != running.uses_tls())
     return fail(ErrorCode::kInvalid, "turning TLS on or off needs a restart");
-  if (tls != nullptr) {
+  if (config.uses_tls()) {
     TRY(check_certificate(TRY(read_file(config.tls.certificate)), TRY(read_file(config.tls.authority)),
                           config.peer_address.host));
-    TRY(tls->reload(config.tls));
+    TRY(TlsContext::load(config.tls));
   }
+  EtcdTls::Texts for_etcd = TRY(accept_etcd_tls(config));
+  if (config.uses_tls()) TRY(running.loaded_tls->reload(config.tls));
+  running.loaded_etcd_tls->replace(std::move(for_etcd));
   node.reload(config);
   server.set_tokens(config.admin_token.value, config.monitor_token.value);
   return {};
@@ -67,7 +94,11 @@ Result<> serve(const ShardChoice& choice) {
   Config config = TRY(choice.load());
   TRY(config.check_for_serving());
   if (config.uses_tls()) config.loaded_tls = TRY(TlsContext::load(config.tls));
+  config.loaded_etcd_tls = std::make_shared<EtcdTls>(config.etcd_tls);
   TRY(keep_owners_unless_hung(config));
+  // A restart takes new files as a reload does. With bad ones it can still serve, and etcd keeps the old.
+  if (const auto accepted = accept_etcd_tls(config); !accepted)
+    report_error("node.bad_certificate", "{}", accepted.error().message);
   raise_descriptor_limit();
   keep_heaps_small();
   report_crashes();
@@ -84,7 +115,7 @@ Result<> serve(const ShardChoice& choice) {
 
   int ending = 0;
   while (sigwait(&awaited, &ending) == 0 && ending == SIGHUP) {
-    if (const Result<> reloaded = reload(choice, config.loaded_tls.get(), *node, *server)) {
+    if (const Result<> reloaded = reload(choice, config, *node, *server)) {
       report_info("node.reloaded",
                   "read its certificates and credentials again; other settings need a restart");
     } else {
@@ -99,9 +130,13 @@ Result<> serve(const ShardChoice& choice) {
 Result<> serve_etcd(const Config& config, bool joining) {
   const Path data_dir = config.data_dir.string() + ".etcd";
   if (config.etcd_peers.contains(config.name) && TRY(await_etcd_start(config, data_dir))) joining = true;
-  std::vector<std::string> command = TRY(etcd_command(config, config.name, data_dir, joining));
+  Config with_copy = config;
+  with_copy.etcd_tls.certificate = with_copy.etcd_tls.key = etcd_identity_copy(config);
+  std::vector<std::string> command = TRY(etcd_command(with_copy, config.name, data_dir, joining));
   TRY(make_directories(config.data_dir.parent_path()));
-  TRY(replace_file(etcd_authority_copy(config), TRY(read_file(config.etcd_tls.authority))));
+  const EtcdTls::Texts texts = TRY(EtcdTls::read(config.etcd_tls));
+  TRY(replace_file(etcd_authority_copy(config), texts.authority));
+  TRY(give_etcd_its_identity(config, texts));
   const std::vector<char*> arguments = argv_of(command);
   execvp(arguments[0], arguments.data());
   return fail(ErrorCode::kNotFound, "{}; install it with: apt-get install etcd-server",

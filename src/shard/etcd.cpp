@@ -13,6 +13,7 @@
 #include "runtime/curl.h"
 #include "runtime/sync.h"
 #include "shard/etcd_agreement.h"
+#include "shard/etcd_tls.h"
 
 namespace tideline {
 namespace {
@@ -82,15 +83,20 @@ struct Attempt {
 // One HTTP connection, kept open between requests.
 class Connection {
  public:
-  explicit Connection(const EtcdOptions& options) {
+  explicit Connection(EtcdTls::Texts tls) {
     curl_.set(CURLOPT_WRITEFUNCTION, &collect);
-    if (!options.tls.authority.empty()) {
-      curl_.set(CURLOPT_CAINFO, options.tls.authority.c_str());
+    const auto set_text = [this](CURLoption option, std::string& text) {
+      curl_blob blob{text.data(), text.size(), CURL_BLOB_COPY};
+      curl_.set(option, &blob);
+    };
+    if (!tls.authority.empty()) {
+      set_text(CURLOPT_CAINFO_BLOB, tls.authority);
+      curl_.set(CURLOPT_CAINFO, nullptr);
       curl_.set(CURLOPT_CAPATH, nullptr);
     }
-    if (!options.tls.certificate.empty()) {
-      curl_.set(CURLOPT_SSLCERT, options.tls.certificate.c_str());
-      curl_.set(CURLOPT_SSLKEY, options.tls.key.c_str());
+    if (!tls.certificate.empty()) {
+      set_text(CURLOPT_SSLCERT_BLOB, tls.certificate);
+      set_text(CURLOPT_SSLKEY_BLOB, tls.key);
     }
   }
 
@@ -182,7 +188,10 @@ std::string decimal_of(std::string_view hexadecimal) {
 class Gateway final : public EtcdGateway {
  public:
   explicit Gateway(EtcdOptions options)
-      : options_(std::move(options)), password_(options_.password), logins_(options_.endpoints.size()) {}
+      : options_(std::move(options)),
+        tls_(options_.loaded_tls ? options_.loaded_tls : std::make_shared<EtcdTls>(options_.tls)),
+        password_(options_.password),
+        logins_(options_.endpoints.size()) {}
 
   void set_password(std::string password) override {
     const MutexLock lock(mutex_);
@@ -382,7 +391,13 @@ class Gateway final : public EtcdGateway {
 
   Result<std::string> send(const std::string& path, const std::string& token, const std::string& body,
                            const Attempt& attempt) {
-    std::unique_ptr<Connection> connection = take_connection();
+    std::unique_ptr<Connection> connection = take_idle_connection();
+    if (!connection) {
+      auto tls = tls_->texts();
+      // Any other code would pass for an answer of etcd's.
+      if (!tls) return fail(ErrorCode::kUnavailable, "{}", tls.error().message);
+      connection = std::make_unique<Connection>(*std::move(tls));
+    }
     std::string url = options_.endpoints[attempt.endpoint];
     if (url.ends_with('/')) url.pop_back();
     std::string answer = TRY(connection->send(url + path, token, body, attempt));
@@ -391,15 +406,16 @@ class Gateway final : public EtcdGateway {
     return answer;
   }
 
-  std::unique_ptr<Connection> take_connection() {
+  std::unique_ptr<Connection> take_idle_connection() {
     const MutexLock lock(mutex_);
-    if (idle_.empty()) return std::make_unique<Connection>(options_);
+    if (idle_.empty()) return nullptr;
     std::unique_ptr<Connection> connection = std::move(idle_.back());
     idle_.pop_back();
     return connection;
   }
 
   const EtcdOptions options_;
+  const std::shared_ptr<EtcdTls> tls_;
   std::atomic<std::size_t> preferred_ = 0;
   std::atomic<Duration> patience_ = kLeastPatience;
   Mutex mutex_;
@@ -412,8 +428,8 @@ class Gateway final : public EtcdGateway {
 
 Result<std::vector<EtcdMember>> Etcd::members_known_to(const std::string& peer_url, const TlsFiles& tls,
                                                        Duration patience) {
-  const std::string answer =
-      TRY(Connection({.tls = tls}).send(peer_url + "/members", "", "", {0, patience, {}}));
+  Connection connection(TRY(EtcdTls::read(tls)));
+  const std::string answer = TRY(connection.send(peer_url + "/members", "", "", {0, patience, {}}));
   return read_fields([&] {
     std::vector<EtcdMember> members;
     for (const Json& member : Json::parse(answer))

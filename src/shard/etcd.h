@@ -14,10 +14,13 @@
 
 namespace tideline {
 
+class EtcdTls;
+
 struct EtcdOptions {
   std::vector<std::string> endpoints;  // URLs, tried in turn.
   std::string prefix = "/tideline";
-  TlsFiles tls;  // Each file is optional.
+  TlsFiles tls;                         // Each file is optional.
+  std::shared_ptr<EtcdTls> loaded_tls;  // Optional, in place of those files.
   std::string user;
   std::string password;
   Duration timeout = 2s;  // About the longest that one endpoint is waited for.
@@ -63,7 +66,7 @@ class Etcd {
   static Result<std::vector<EtcdMember>> members_known_to(const std::string& peer_url, const TlsFiles& tls,
                                                           Duration patience);
 
-  // Later calls connect anew, and so also read the certificates again.
+  // Later calls connect anew, and so also show new certificates.
   virtual void set_password(std::string password) = 0;
 
   // kNotFound when the key is absent.

@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import PROGRAM, STEADY, eventually
+from harness import PROGRAM, STEADY, eventually, position
 
 
 def test_a_resync_does_not_fill_the_disk_with_missed_log(mount, folder, new_shard, spawn):
@@ -22,5 +22,30 @@ def test_a_resync_does_not_fill_the_disk_with_missed_log(mount, folder, new_shar
 
     outcome = eventually("it ends", lambda: "full" if is_full() else command.poll() is not None)
     assert outcome != "full"
+    assert command.returncode == 0
+    assert shard.node("n3")["last_rejoin"]["method"] == "resync"
+
+
+def test_a_resync_waits_until_the_log_that_crowds_its_disk_is_gone(mount, folder, new_shard, spawn):
+    disk = mount(folder / "disk", "-t", "tmpfs", "-o", "size=96m", "tmpfs")
+    shard = new_shard().up(standbys=3, settings=[STEADY, f"n3.data_dir={disk}/data"])
+    shard.sql("CREATE TABLE hot AS SELECT '' AS note FROM generate_series(1, 1000)")
+    shard.await_replay()
+    shard.run("cluster", "stop", "n4")
+    while shutil.disk_usage(disk).free > 20 << 20:
+        shard.sql("UPDATE hot SET note = repeat(md5(random()::text), 30)")
+        eventually(
+            "n3 has it",
+            lambda: position(shard.node("n3")["replayed_lsn"] or "0/0") + (1 << 20) >= shard.saved(),
+        )
+    command = spawn("resync", PROGRAM, "resync", "n3", *shard.flags)
+
+    def waits():
+        return "waits for room" in (shard.node("n3")["reason"] or "")
+
+    eventually("it waits or ends", lambda: waits() or command.poll() is not None)
+    assert command.poll() is None
+    shard.run("cluster", "start", "n4")
+    eventually("it ends", lambda: command.poll() is not None)
     assert command.returncode == 0
     assert shard.node("n3")["last_rejoin"]["method"] == "resync"

@@ -21,7 +21,7 @@ constexpr Duration kListeningTime = 5ms;
 constexpr const char* kAnswerType = "application/x-ndjson";
 constexpr const char* kAccessHeader = "Access";  // Ours alone, since sift() drops a client's.
 
-enum class Access : std::uint8_t { kNone, kMonitor, kAdmin };
+enum class Access : std::uint8_t { kNone, kHealth, kMonitor, kAdmin };
 
 struct Head {
   std::string text;
@@ -110,7 +110,8 @@ class Router : public httplib::Server {
     set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
       const bool is_page = routes_.pages.contains(request.path);
       const auto access = static_cast<Access>(std::stoi(request.get_header_value(kAccessHeader)));
-      if (access < (is_page ? Access::kMonitor : Access::kAdmin)) {
+      const Access for_page = request.path.starts_with("/health/") ? Access::kHealth : Access::kMonitor;
+      if (access < (is_page ? for_page : Access::kAdmin)) {
         response.set_header("WWW-Authenticate", "Bearer");
         answer(response,
                fail(ErrorCode::kDenied,
@@ -169,7 +170,7 @@ class ThreadedServer : public Server {
   void set_tokens(std::string admin_token, std::string monitor_token) override {
     const std::scoped_lock lock(mutex_);
     options_.admin_token = std::move(admin_token);
-    options_.monitor_token = std::move(monitor_token);
+    former_monitor_token_ = std::exchange(options_.monitor_token, std::move(monitor_token));
   }
 
  private:
@@ -250,11 +251,13 @@ class ThreadedServer : public Server {
     const std::scoped_lock lock(mutex_);
     return is(options_.admin_token)     ? Access::kAdmin
            : is(options_.monitor_token) ? Access::kMonitor
+           : is(former_monitor_token_)  ? Access::kHealth
                                         : Access::kNone;
   }
 
   Mutex mutex_;  // Guards the tokens.
   ServerOptions options_;
+  std::string former_monitor_token_;  // A proxy whose health checks fail ends all sessions.
   std::atomic<std::size_t> admitted_ = 0;
   Router router_;
   const std::unique_ptr<Listener> listener_;

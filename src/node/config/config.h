@@ -13,6 +13,8 @@
 
 namespace tideline {
 
+class EtcdTls;
+
 // A credential, which settings name by its private file. It has no formatter, so it cannot be logged.
 struct Secret {
   Path file;
@@ -62,6 +64,7 @@ struct Config {
 
   std::vector<std::string> etcd_endpoints;  // URLs.
   std::string etcd_prefix = "/tideline";
+  std::shared_ptr<EtcdTls> loaded_etcd_tls;  // Optional, like loaded_tls.
   TlsFiles etcd_tls;
   std::string etcd_user;
   Secret etcd_password;

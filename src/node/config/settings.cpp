@@ -12,6 +12,7 @@ EtcdOptions etcd_options(const Config& config) {
   return {.endpoints = std::move(endpoints),
           .prefix = config.etcd_prefix,
           .tls = config.etcd_tls,
+          .loaded_tls = config.loaded_etcd_tls,
           .user = config.etcd_user,
           .password = config.etcd_password.value,
           .needs_agreement = config.etcd_peers.size() > 1};

@@ -1,36 +1,37 @@
-"""Open bugs of changing credentials."""
+"""Changing a credential stops neither payments nor failover, and a refused file is used nowhere."""
 
 import secrets
 import shutil
 import signal
+import socket
+import ssl
 import subprocess
 import urllib.error
 
+import pytest
 from harness import eventually, tideline
-from known_issues import known_issue, shows_the_bug
 
 
 def takes_reload(machines, node):
     log = machines.home.with_name(f"ledger-{node}-serve.log")
+
+    def reloads():
+        return [line for line in log.read_text().splitlines() if "event=node.reload" in line]
+
+    before = len(reloads())
     machines.processes[node, "serve"].send_signal(signal.SIGHUP)
-    eventually("it has read the files", lambda: "node.reload" in log.read_text())
-    return "node.reload_failed" not in log.read_text()
+    return "node.reloaded" in eventually("it has read the files", lambda: reloads()[before:])[0]
 
 
-@known_issue("a reload takes a certificate without clientAuth, which etcd refuses")
-def test_a_reload_refuses_a_certificate_for_servers_only(machines):
+def issue(machines, usage):
     kit, installed = machines.kit / "secrets", machines.home / "n3/etc/secrets"
     signer = ["-CA", kit / "ca.crt", "-CAkey", kit / "ca.key", "-days", "365"]
     names = ["-subj", "/CN=n3", "-addext", "subjectAltName=IP:127.0.0.1"]
     files = ["-key", installed / "tls.key", "-out", installed / "tls.crt"]
-    use = ["-addext", "extendedKeyUsage=serverAuth"]
+    use = ["-addext", f"extendedKeyUsage={usage}"]
     subprocess.run(["openssl", "req", "-x509", *names, *use, *files, *signer], check=True)
-    taken = takes_reload(machines, "n3")
-    with shows_the_bug():
-        assert not taken
 
 
-@known_issue("new connections to etcd use a certificate that the reload has refused")
 def test_a_node_that_refused_a_certificate_can_still_lead(machines, folder):
     place = ["--node", machines.place("n3"), "--repo", folder / "other-repo"]
     tideline("init", "--out", folder / "other", "--shard", "other", *place)
@@ -44,18 +45,34 @@ def test_a_node_that_refused_a_certificate_can_still_lead(machines, folder):
         machines.start(node, "serve-etcd")
     eventually("etcd is back", lambda: "header" in machines.call_etcd("n1", "kv/range", key="YQ=="))
     switchover = machines.run("switchover", "--to", "n3", check=False)
-    with shows_the_bug():
-        assert switchover.returncode == 0, switchover.stderr
+    assert switchover.returncode == 0, switchover.stderr
 
 
-@known_issue("a node takes one monitor token at a time, so a proxy's health checks fail while it is changed")
+def test_a_member_of_etcd_shows_only_certificates_that_its_node_took(machines):
+    kit, installed = machines.kit / "secrets", machines.home / "n3/etc/secrets"
+
+    def shown():
+        context = ssl.create_default_context(cafile=kit / "ca.crt")
+        context.load_cert_chain(*(machines.home / "n1/etc/secrets" / name for name in ("tls.crt", "tls.key")))
+        with context.wrap_socket(socket.socket(), server_hostname="127.0.0.1") as stream:
+            stream.connect(("127.0.0.1", machines.port("n3") + 3))
+            return ssl.DER_cert_to_PEM_cert(stream.getpeercert(binary_form=True))
+
+    before = shown()
+    issue(machines, "serverAuth")
+    assert not takes_reload(machines, "n3")
+    assert shown() == before
+    issue(machines, "serverAuth,clientAuth")
+    assert takes_reload(machines, "n3")
+    assert shown() == (installed / "tls.crt").read_text()
+
+
 def test_a_proxy_has_time_to_learn_a_new_monitor_token(machines):
     (machines.home / "n1/etc/secrets/monitor_token").write_text(secrets.token_hex(16))
     assert takes_reload(machines, "n1")
-    status = 200
-    try:
-        machines.get("n1", "/health/primary")
-    except urllib.error.HTTPError as error:
-        status = error.code
-    with shows_the_bug():
-        assert status != 401
+    assert machines.get("n1", "/health/alive")
+    with pytest.raises(urllib.error.HTTPError, match="401"):
+        machines.get("n1", "/metrics")
+    assert takes_reload(machines, "n1")
+    with pytest.raises(urllib.error.HTTPError, match="401"):
+        machines.get("n1", "/health/alive")
