@@ -42,10 +42,11 @@ class RunningNode final : public Node {
                   [this](NodeReport& report) {
                     storage_.describe(report);
                     report.gives_notice = true;
-                    report.notice = links_.notice.newest();
+                    report.notices = links_.notice.held();
                     // Its giver had read a record of that epoch.
-                    if (report.notice != NoticeFile::kUnreadable)
-                      report.led_generation = std::max(report.led_generation, epoch_of(report.notice));
+                    if (const std::uint64_t newest = newest_of(report.notices);
+                        newest != NoticeFile::kUnreadable)
+                      report.led_generation = std::max(report.led_generation, epoch_of(newest));
                     report.reaches_etcd = links_.records.answers();
                     if (const auto open = service_.replaying.borrow())
                       report.replayed = open->cache().applied();
@@ -181,7 +182,7 @@ class RunningNode final : public Node {
     return change_record([&](ShardRecord& record) { return record.set_barred(name, bar); });
   }
   Result<> add_member(const Member& member, bool barred) override {
-    return add_to_shard(standing_, links_, service_, member, barred);
+    return add_to_shard(links_, service_, member, barred);
   }
   Result<> remove_member(const std::string& name, bool accept_one_copy) override {
     const std::scoped_lock lock(members_mutex_);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -15,6 +16,8 @@ namespace tideline {
 
 // By member: it has all saved log before there.
 using LogNeeds = std::map<std::string, Lsn>;
+
+using Notices = std::set<std::uint64_t>;  // See notice.h.
 
 // A node's answer to a probe or a fence.
 struct NodeReport {
@@ -54,7 +57,7 @@ struct NodeReport {
   Lsn archived;                         // As far as it has heard.
   std::uint64_t record_generation = 0;  // Of the newest shard record that it has read.
   std::uint64_t led_generation = 0;     // Of the newest that a primary of its had read.
-  std::uint64_t notice = 0;             // The newest that it has stored. See notice.h.
+  Notices notices;                      // Those of the newest epoch that it has stored.
   Inheritance inheritance;
 
   [[nodiscard]] std::uint64_t newest_generation() const {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <list>
+#include <set>
 
 #include "runtime/sync.h"
 #include "runtime/task.h"
@@ -126,7 +127,23 @@ class AgreeingEtcd final : public Etcd {
     return found;
   }
 
-  EtcdProcesses processes(const std::stop_token& stop) override { return any_->processes(stop); }
+  // Also those of members that the settings lack.
+  EtcdProcesses processes(const std::stop_token& stop) override {
+    EtcdProcesses found = any_->processes(stop);
+    if (found.running.size() >= found.members) return found;
+    std::set<std::string> running(found.running.begin(), found.running.end());
+    for (const EtcdMember& member : members(stop).value_or(std::vector<EtcdMember>())) {
+      if (member.client_url.empty() || std::ranges::count(options_.endpoints, member.client_url) > 0)
+        continue;
+      add_endpoint(member.client_url);
+      EtcdProcesses own = endpoints().at(member.client_url)->processes(stop);
+      running.insert(own.running.begin(), own.running.end());
+      found.by_member.merge(own.by_member);
+    }
+    found.running.assign(running.begin(), running.end());
+    return found;
+  }
+
   Result<std::vector<EtcdMember>> members(const std::stop_token& stop) override {
     return any_->members(stop);
   }

@@ -9,7 +9,8 @@ namespace {
 
 // 0.5.0 gives the record's generation, which stays far below these.
 constexpr std::uint64_t kFirstGiver = kGenerationsAnEpoch / 10;
-constexpr std::uint64_t kSeveralGivers = kGenerationsAnEpoch - 1;
+constexpr std::uint64_t kNobody = kGenerationsAnEpoch - 1;
+constexpr std::size_t kMostNotices = 64;
 
 // Then a plain failover can need a member from outside the sync set, and must not wait for the repository.
 bool is_three_in_two_zones(ShardRecord record) {
@@ -31,12 +32,17 @@ bool is_exempt(const ShardRecord& record) {
 }  // namespace
 
 std::uint64_t notice_by(Incarnation giver, const ShardRecord& record) {
-  return record.epoch_start() + kFirstGiver + std::to_underlying(giver) % (kSeveralGivers - kFirstGiver);
+  return record.epoch_start() + kFirstGiver + std::to_underlying(giver) % (kNobody - kFirstGiver);
 }
 
-std::uint64_t merge_notices(std::uint64_t held, std::uint64_t given) {
-  return held != given && epoch_of(held) == epoch_of(given) && held != 0 ? epoch_of(held) + kSeveralGivers
-                                                                         : std::max(held, given);
+std::uint64_t notice_by_nobody(const ShardRecord& record) { return record.epoch_start() + kNobody; }
+
+Notices merge_notices(Notices held, std::uint64_t given) {
+  held.insert(given);
+  const std::uint64_t epoch = epoch_of(newest_of(held));
+  held.erase(held.begin(), held.lower_bound(epoch));
+  if (held.size() > kMostNotices) return {epoch + kNobody};
+  return held;
 }
 
 Names savers_of(const ShardRecord& record) {
@@ -49,8 +55,15 @@ Names savers_of(const ShardRecord& record) {
   return savers;
 }
 
-bool is_open(std::uint64_t notice, const ShardRecord& record) {
-  return notice != 0 && notice >= record.epoch_start();
+bool is_open(std::uint64_t notice, const ShardRecord& record) { return notice > notice_of_epoch(record); }
+
+bool has_rivals_notice(const Notices& notices, const ShardRecord& record, Reports reports) {
+  return std::ranges::any_of(notices, [&](std::uint64_t notice) {
+    const auto gave_it = [&](const NodeReport& node) {
+      return notice == notice_by(node.incarnation, record);
+    };
+    return is_open(notice, record) && std::ranges::none_of(reports, gave_it);
+  });
 }
 
 bool election_needs_notice(const ShardRecord& record, Reports reports) {
@@ -67,6 +80,14 @@ bool needs_notice(const ShardRecord& record, const ShardRecord& next) {
   if (next.members.size() < record.members.size() && next.members.size() == kNoticeWitnesses) return true;
   if (record.electing() && record.members.size() > kNoticeWitnesses) return false;  // The claimant has.
   return !std::ranges::includes(savers_of(record), savers_of(next));
+}
+
+bool may_leave_voters_behind(const ShardRecord& record, const ShardRecord& next) {
+  const bool witnesses_given_up =
+      record.lossy_timeline > record.timeline.number ||
+      (record.lossy_timeline == record.timeline.number && record.sync_set.empty());
+  if (witnesses_given_up || record.growing || record.members.size() <= 2) return false;
+  return next.members.size() > record.members.size() || next.members.size() <= 2;
 }
 
 }  // namespace tideline

@@ -47,6 +47,17 @@ bool is_named(const ShardRecord& record, const NodeReport& report) {
                                      : named == report.incarnation;
 }
 
+bool members_have_rivals_notice(const ShardRecord& record, Reports reports) {
+  return std::ranges::any_of(
+      reports, [&](const NodeReport& node) { return has_rivals_notice(node.notices, record, reports); });
+}
+
+bool may_be_left_behind(const ShardRecord& record, Reports reports) {
+  const NodeReport* primary = report_of(reports, record.primary);
+  return record.members.size() > 1 &&
+         (primary == nullptr || !is_named(record, *primary) || primary->promised != record.timeline);
+}
+
 Doubt doubt_about(const ShardRecord& record, const Seat& asker, Reports reports, Restarts restarts) {
   Names members;
   for (const Member& member : record.members) members.push_back(member.name);
@@ -56,15 +67,13 @@ Doubt doubt_about(const ShardRecord& record, const Seat& asker, Reports reports,
 
   const bool savers_may_have_elected =
       members.size() <= kNoticeWitnesses && count_suspects(record, savers_of(record), reports, restarts) > 1;
-  const bool has_rivals_notice = std::ranges::any_of(reports, [&](const NodeReport& node) {
-    return is_open(node.notice, record) && node.notice != notice_by(asker.incarnation, record);
-  });
+  const bool is_noticed = members_have_rivals_notice(record, reports);
   // While all of these were off, `recover-etcd` may have let a silent member go on, with another repository.
   const bool may_be_left_out =
       restarts == Restarts::kSuspect &&
       std::ranges::none_of(reports, [&](const NodeReport& node) { return is_named(record, node); });
-  return savers_may_have_elected || has_rivals_notice || may_be_left_out ? Doubt::kUntilHeard
-                                                                         : Doubt::kUnlessWitnessed;
+  return savers_may_have_elected || is_noticed || may_be_left_out ? Doubt::kUntilHeard
+                                                                  : Doubt::kUnlessWitnessed;
 }
 
 Restarts restarts_beside(const Names& lost, Reports reports) {

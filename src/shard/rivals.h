@@ -9,6 +9,12 @@ namespace tideline {
 // Whether the record names the process that answers, which has then forgotten nothing since.
 [[nodiscard]] bool is_named(const ShardRecord& record, const NodeReport& report);
 
+[[nodiscard]] bool members_have_rivals_notice(const ShardRecord& record, Reports reports);
+
+// Whether one suspect may have changed the members, and so have saved writes without any of the others.
+// doubt_about() leaves that out. `reports` are from before the fence.
+[[nodiscard]] bool may_be_left_behind(const ShardRecord& record, Reports reports);
+
 // What must still speak for the record. It always does if all of etcd has run on: see Continuity.
 enum class Doubt : std::uint8_t {
   kNone,

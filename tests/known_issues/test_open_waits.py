@@ -3,7 +3,6 @@
 import contextlib
 import signal
 
-import harness
 import pytest
 from harness import STEADY, Payments, eventually
 from known_issues import known_issue, shows_the_bug
@@ -89,29 +88,3 @@ def test_a_sync_set_that_freezes_while_etcd_restarts_is_replaced(new_shard, froz
             shard.signal(name, signal.SIGCONT)
     with shows_the_bug():
         assert sync_set == spares
-
-
-@known_issue("a replacement that first starts after both old standbys' machines have failed saves no writes")
-@pytest.mark.parametrize("machines", [[STEADY]], indirect=True)
-def test_a_replacement_that_starts_late_joins_the_sync_set(machines, folder, spawn):
-    machines.sql(Payments.TABLE)
-    machines.await_sync_set("n2", "n3")
-    successor = (machines.place("n4"), "--node-set", f"data_dir={machines.data('n4')}")
-    replace = spawn("replace", harness.PROGRAM, "node", "replace", "n2", *successor, *machines.flags)
-    eventually("n4 has a place", lambda: "has a place in etcd" in (folder / "replace.log").read_text())
-    replace.kill()
-    machines.install("n4")
-    machines.start("n4", "serve-etcd")
-    eventually(
-        "n4 has taken it", lambda: machines.started_in_etcd("n3") == machines.started_in_etcd("n1") == 3
-    )
-    machines.processes["n3", "serve-etcd"].kill()
-    machines.power_off("n2")
-    machines.await_sync_set("n3")
-    machines.await_state("n1", "primary")
-    machines.await_state("n3", "standby")
-    machines.power_off("n3")
-    machines.start("n4", "serve")
-    sync_set = decided_sync_set(machines, ["n4"])
-    with shows_the_bug():
-        assert sync_set == ["n4"]

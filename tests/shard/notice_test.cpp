@@ -53,17 +53,45 @@ TEST(Notice, OnlyTheSaversOfThreeMembersElectWithoutOne) {
   EXPECT_TRUE(election_needs_notice(record, savers));
 }
 
-TEST(Notice, TwoOfOneEpochAreNeitherGiversOwn) {
+TEST(Notice, IsARivalsUnlessItsGiverAnswers) {
   ShardRecord record = led("n1", {"n2"});
   record.begin_epoch();
-  const std::uint64_t one = notice_by(Incarnation{1}, record);
-  const std::uint64_t other = notice_by(Incarnation{3}, record);
-  EXPECT_EQ(merge_notices(one, one), one);
-  const std::uint64_t both = merge_notices(one, other);
-  EXPECT_TRUE(is_open(both, record) && both != one && both != other);
-  EXPECT_TRUE(is_open(both, with_claim(record, "n2", {}, 7)));
-  record.begin_epoch();
-  EXPECT_EQ(merge_notices(both, notice_by(Incarnation{1}, record)), notice_by(Incarnation{1}, record));
+  const std::vector<NodeReport> givers{{"n1", Incarnation{1}}, {"n3", Incarnation{3}}};
+  const Notices both = merge_notices({notice_by(Incarnation{1}, record)}, notice_by(Incarnation{3}, record));
+  EXPECT_FALSE(has_rivals_notice(both, record, givers));
+  for (const NodeReport& one : givers)
+    EXPECT_TRUE(has_rivals_notice(both, with_claim(record, "n2", {}, 7), std::vector{one}));
+
+  ShardRecord later = record;
+  later.begin_epoch();
+  EXPECT_FALSE(has_rivals_notice(both, later, {}));
+  const Notices replaced = merge_notices(both, notice_by(Incarnation{1}, later));
+  EXPECT_EQ(replaced, Notices{notice_by(Incarnation{1}, later)});
+  EXPECT_TRUE(has_rivals_notice(replaced, record, givers));
+}
+
+TEST(Notice, VeryManyStayOpenInLittleRoom) {
+  const ShardRecord record = led("n1", {"n2"});
+  Notices held{notice_by(Incarnation{1}, record)};
+  for (std::uint64_t giver = 2; giver < 300; ++giver) {
+    held = merge_notices(held, notice_by(Incarnation{giver}, record));
+    ASSERT_TRUE(has_rivals_notice(held, record, std::vector<NodeReport>{{"n2", Incarnation{giver}}}));
+    ASSERT_LE(held.size(), UINT8_MAX);
+  }
+}
+
+TEST(Notice, EveryShardGivesOneBeforeItsPrimaryCanDoWithoutTwoMembers) {
+  ShardRecord three = led("n1", {"n2"});
+  ShardRecord four = three;
+  four.members.push_back({"n4", "a"});
+  ShardRecord two = three;
+  two.members.pop_back();
+  EXPECT_TRUE(may_leave_voters_behind(three, four) && may_leave_voters_behind(three, two));
+  EXPECT_FALSE(may_leave_voters_behind(four, three) || may_leave_voters_behind(two, three));
+  three.sync_set.clear();
+  EXPECT_TRUE(may_leave_voters_behind(three, two));
+  three.lossy_timeline = three.timeline.number;
+  EXPECT_FALSE(may_leave_voters_behind(three, two));
 }
 
 }  // namespace

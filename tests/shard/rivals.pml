@@ -5,7 +5,8 @@
  * primary may save without it, and no follower may cut it away. failover.pml has the finer steps of streaming.
  *
  * A round of questions is one step here, in which any set of members answers. Anything may happen between the
- * rounds. There are no zones, rollbacks or empty sync sets.
+ * rounds. There are no zones or rollbacks. With ALONE, a primary may remove its last standby, and with
+ * ONE_ADDRESS the shard gives only the notices that every shard does.
  *
  * Each OMIT_ macro leaves out one safeguard. WATCH is the rule of 0.5.0, with the timing that it assumed, and
  * LATE_ANSWER, QUICK_RETURN and UNPROVEN_REMOVAL each add one of the ways in which that lost writes.
@@ -51,7 +52,7 @@
 #define ALL (BIT(NODES) - 1)
 #define REPOSITORY NODES
 #define NOBODY 9
-#define SEVERAL 99
+#define ENDED 7 /* Among a notice's givers, nobody, or any process that no longer runs. */
 #define EACH(n) for (n : 0 .. NODES - 1)
 #define WHEN(condition, action) if :: condition -> action :: else fi
 
@@ -75,12 +76,13 @@ typedef Node {
 
 Record record[RECORDS];
 Node node[NODES];
-byte notice[NODES + 1], giver[NODES + 1];
+byte notice[NODES + 1], givers[NODES + 1];
 byte number[CLAIMS + 2], parent[CLAIMS + 2];
 byte records = 1, etcd = 1, timelines = 1;
 bool ran_on = true;
 byte written_on; /* The write's timeline, once it is saved. */
 byte weak = NOBODY, lost;
+byte alone = NOBODY; /* It saved the write on one disk, which is then assumed to last. */
 byte changes, restarts, returns, confirmations, removals;
 
 byte i, heard, witnesses, seats; /* What the present step has chosen. */
@@ -88,11 +90,10 @@ hidden byte n, t, ok, rival, suspects, unnamed, extra, answers, best, rank, best
 
 #define ME node[i]
 #define NEW record[records]
-#define SELF (10 * ME.process + i)
 #define NAMED(r, n) (record[r].named[n] == node[n].process)
 #define SAVERS(r) (record[r].sync | BIT(record[r].primary))
 #define SIZE(r) (COUNT(record[r].members) + record[r].departed)
-#define IS_RIVALS(r, n) (notice[n] > record[r].epoch || (notice[n] == record[r].epoch && giver[n] != SELF))
+#define IS_RIVALS(r, n) (notice[n] > record[r].epoch || (notice[n] == record[r].epoch && (givers[n] & ~answers) != 0))
 
 inline derive(from) {
   records++;
@@ -143,7 +144,9 @@ inline judge(r, latest) {
   ok = ok || (ran_on && record[etcd].claimed == record[latest].claimed && record[etcd].epoch >= record[latest].epoch);
   ok = ok || (record[r].claimed == record[r].timeline && record[r].primary == i && NAMED(r, i) &&
               ME.basis == r && (record[r].sync & answers & ~unnamed) != 0);
+#ifndef ONE_ADDRESS
   ok = ok || (suspects == 2 && record[r].confirmed && !rival && (COUNT(record[r].members) > 3 || hidden_savers <= 1));
+#endif
 #endif
   EACH(n) {
     WHEN(HAS(answers, n) && (node[n].told > record[latest].epoch || notice[n] > record[latest].epoch ||
@@ -156,18 +159,35 @@ inline judge(r, latest) {
   skip
 }
 
-inline give_notice(r) {
+inline store(r, by) {
 #ifdef WATCH
   witnesses = 0; /* A node that had kept watch did not heed them. */
 #endif
   for (n : 0 .. NODES) {
     if
-    :: HAS(witnesses, n) && notice[n] < record[r].epoch -> notice[n] = record[r].epoch; giver[n] = SELF
-    :: HAS(witnesses, n) && notice[n] == record[r].epoch && giver[n] != SELF -> giver[n] = SEVERAL
+    :: HAS(witnesses, n) && notice[n] < record[r].epoch -> notice[n] = record[r].epoch; givers[n] = by
+    :: HAS(witnesses, n) && notice[n] == record[r].epoch -> givers[n] = givers[n] | by
     :: else
     fi
   }
   skip
+}
+
+inline give_notice(r) {
+#ifdef ONE_ADDRESS
+  witnesses = 0;
+#endif
+  store(r, BIT(i))
+}
+
+/* Node i, and `other` if that is one of `set`, or else the repository. */
+#define WITH_ONE(other, set) (BIT(i) | ((other) != i && HAS((set) & ~lost, other) -> BIT(other) : BIT(REPOSITORY)))
+
+/* After judge(). A primary may have left all the others behind. */
+inline rule_out_lone_rival(r) {
+  t = record[r].primary;
+  WHEN(!ran_on && !(HAS(answers, t) && NAMED(r, t)) &&
+       (notice[REPOSITORY] > record[r].epoch || (rival && (record[r].members & ~answers & ~lost) != 0)), ok = false)
 }
 
 inline require_pairs(r) {
@@ -200,6 +220,9 @@ inline stand() {
 inline fence() {
   EACH(n) { WHEN(HAS(heard, n), promise(n, ME.promised)) }
   gather(ME.basis, ME.promised); judge(ME.basis, ME.basis); require_pairs(ME.basis);
+#ifndef OMIT_LOOKING_FOR_A_LONE_RIVAL
+  rule_out_lone_rival(ME.basis);
+#endif
 #ifndef OMIT_REREADING_THE_CLAIM
   ok = ok && record[etcd].claimed == ME.promised;
 #endif
@@ -313,6 +336,12 @@ init {
               notify(etcd));
 #endif
          WHEN(seats != 0, d_step { seat() })
+#ifdef ALONE
+      :: ME.phase == leads && changes < CHANGES && READS_OWN_CLAIM && COUNT(record[etcd].members) == 2 ->
+         choose_heard(); d_step { check_seats(); WHEN(ok, seat(); NEW.members = BIT(i)) }
+      :: d_step { ME.phase == leads && record[ME.basis].sync == 0 ->
+           WHEN(written_on == 0, written_on = ME.log; ME.holds = true; alone = i); assert(ME.holds) }
+#endif
       :: ME.phase == swapped && record[ME.next].landed -> choose_heard(); d_step { look_again() }
       :: written_on != 0 && !ME.holds && (ME.phase == won || ME.phase == swapped || ME.phase == leads) ->
          choose_one(); d_step { WHEN(node[seats].holds, follow(seats)) }
@@ -337,12 +366,16 @@ init {
       :: ME.phase == leads && READS_OWN_CLAIM && record[etcd].members != ALL && removals == 0 ->
          choose_heard(); choose_one();
          d_step {
-           gather(ME.basis, ME.promised); judge(ME.basis, etcd); ok = ok && seats < MEMBERS && seats != i && !HAS(lost, seats);
-           WHEN(ok, witnesses = BIT(i) | BIT(REPOSITORY); give_notice(etcd));
+           gather(ME.basis, ME.promised); judge(ME.basis, etcd);
+           witnesses = BIT(i) | BIT(REPOSITORY);
+#ifdef ONE_ADDRESS
+           witnesses = WITH_ONE(seats, record[etcd].members);
+#endif
+           WHEN(ok, store(etcd, BIT(i)));
            if
            :: ok -> removals++; derive(etcd); NEW.members = ALL; NEW.epoch++; NEW.confirmed = false; land(records); tell(i, etcd)
 #ifndef OMIT_TELLING_OF_A_NEWCOMER
-                    ; witnesses = BIT(i) | BIT(seats); give_notice(etcd)
+                    ; witnesses = WITH_ONE(seats, BIT(MEMBERS) - 1); store(etcd, 0)
 #endif
            :: else
            fi
@@ -358,7 +391,15 @@ init {
            if
            :: ok && !HAS(SAVERS(etcd), seats) && HAS(record[etcd].members, seats) ->
               WHEN(COUNT(record[etcd].members) == 4, witnesses = BIT(i) | BIT(REPOSITORY); give_notice(etcd));
+#ifndef OMIT_NOTICE_OF_A_PAIR
+              witnesses = record[etcd].members & ~BIT(seats);
+              WHEN(COUNT(witnesses) == 2,
+                   WHEN((witnesses & ~heard) != 0, witnesses = BIT(i) | BIT(REPOSITORY)); store(etcd, BIT(ENDED)));
+#endif
               removals++; derive(etcd); NEW.members = NEW.members & ~BIT(seats);
+#ifndef WATCH
+              WHEN(ME.phase == leads && READS_OWN_CLAIM, NEW.epoch++; NEW.confirmed = false);
+#endif
 #ifdef WATCH
               WHEN(!HAS(heard, seats), land(records)); NEW.revision = (NEW.landed -> NEW.revision : 0)
 #elif !defined(OMIT_SUSPECTING_THE_DEPARTED)
@@ -368,16 +409,19 @@ init {
            fi
          }
       :: restarts < RESTARTS ->
-         d_step { restarts++; stop_turn(i); ME.process++; ME.promised = record[etcd].claimed; ME.told = 1; ME.watches = false }
+         d_step { restarts++; stop_turn(i); ME.process++; ME.promised = record[etcd].claimed; ME.told = 1; ME.watches = false;
+                  for (n : 0 .. NODES) { WHEN(HAS(givers[n], i), givers[n] = givers[n] & ~BIT(i) | BIT(ENDED)) }
+                  skip }
          if
-         :: weak == NOBODY || weak == i -> weak = i; ME.log = 1; ME.holds = false; notice[i] = 0; giver[i] = 0
+         :: (weak == NOBODY || weak == i) && alone != i ->
+            weak = i; ME.log = 1; ME.holds = false; notice[i] = 0; givers[i] = 0
          :: true
          fi
 #ifdef LATE_ANSWER
       :: ME.phase == leads -> ME.watches = true
 #endif
 #ifdef WITHOUT
-      :: weak == NOBODY -> weak = i; lost = BIT(i); stop_turn(i) /* Its disk is lost, and declared so. */
+      :: weak == NOBODY && alone != i -> weak = i; lost = BIT(i); stop_turn(i) /* Its disk is lost, and declared so. */
 #endif
       fi
     fi;

@@ -45,12 +45,20 @@ TEST(Rivals, OneSuspectHidesNoWrite) {
   EXPECT_EQ(doubt(record, {named(2), restarted(3)}, {"n3"}), kUntilHeard);
 }
 
+TEST(Rivals, OnlyTheRecordedPrimaryShowsThatNobodyWentOnAlone) {
+  const ShardRecord record = shard_of(3, {"n2", "n3"});
+  EXPECT_TRUE(may_be_left_behind(record, std::vector{named(2), named(3)}));
+  EXPECT_TRUE(may_be_left_behind(record, std::vector{restarted(1), named(2), named(3)}));
+  EXPECT_FALSE(may_be_left_behind(record, std::vector{named(1), named(2)}));
+}
+
 TEST(Rivals, TwoSuspectsNeedTheRepositoryAndNoRivalsNotice) {
   ShardRecord record = shard_of(5, {"n2", "n3"});
   std::vector reports{named(2), named(3), named(4)};
-  reports[2].notice = notice_by(Incarnation{2}, record);
+  reports[2].notices = {notice_of_epoch(record), notice_by(Incarnation{2}, record),
+                        notice_by(Incarnation{3}, record)};
   EXPECT_EQ(doubt(record, reports), kUnlessWitnessed);
-  reports[2].notice = notice_by(Incarnation{1}, record);
+  reports[2].notices.insert(notice_by(Incarnation{1}, record));
   EXPECT_EQ(doubt(record, reports), kUntilHeard);
   record.begin_epoch();
   EXPECT_EQ(doubt(record, reports), kUntilHeard);

@@ -51,6 +51,7 @@ def test_counting_a_name_in_place_of_an_incarnation_loses_one(folder):
 
 
 FOUR = "NODES=4 RESTARTS=0 CANDIDATES=2"
+ALONE = "SYNC=2 RESTARTS=0 CANDIDATES=2 REMOVALS=1 ALONE"
 
 
 @pytest.mark.parametrize(
@@ -62,6 +63,9 @@ FOUR = "NODES=4 RESTARTS=0 CANDIDATES=2"
         FOUR,
         f"{FOUR} MEMBERS=3",
         f"{FOUR} REMOVALS=1 CHANGES=0",
+        ALONE,
+        "SYNC=2 ONE_ADDRESS",
+        f"{FOUR} MEMBERS=3 ONE_ADDRESS",
         "WATCH",
         f"{FOUR} WATCH REMOVALS=1",
     ],
@@ -86,7 +90,9 @@ def test_no_write_is_lost_when_etcd_goes_back(folder, world):
         f"{FOUR} OMIT_HEEDING_NOTICES",
         f"{FOUR} OMIT_NOTICE_OF_ELECTIONS",
         f"{FOUR} OMIT_LOOKING_AGAIN",
-        f"{FOUR} MEMBERS=3 OMIT_TELLING_OF_A_NEWCOMER",
+        f"{FOUR} MEMBERS=3 OMIT_LOOKING_FOR_A_LONE_RIVAL",
+        f"{ALONE} OMIT_NOTICE_OF_A_PAIR",
+        "NODES=4 CANDIDATES=2 MEMBERS=3 ONE_ADDRESS OMIT_TELLING_OF_A_NEWCOMER",
     ],
 )
 def test_the_old_rule_loses_one_and_so_does_leaving_out_a_safeguard(folder, world):

@@ -49,7 +49,15 @@ class Client final : public Etcd {
     return {};
   }
   EtcdProcesses processes(const std::stop_token& stop) override {
-    const auto serve = [] { return EtcdProcesses{1, {std::to_string(server->restarts)}}; };
+    if (server->silent_members > 0) sleep_for(kTimeout, stop);
+    const auto serve = [] {
+      EtcdProcesses found{server->members};
+      for (std::size_t member = server->silent_members; member < server->members; ++member) {
+        found.running.push_back(fmt::format("{} since {}", member, server->restarts));
+        found.by_member[std::to_string(member)] = found.running.back();
+      }
+      return found;
+    };
     return call<EtcdProcesses>(stop, serve).value_or(EtcdProcesses());
   }
   Result<std::vector<EtcdEntry>> list(const std::string& /*prefix*/) override { return unsupported(); }

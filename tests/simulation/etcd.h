@@ -24,6 +24,8 @@ struct EtcdServer {
   std::map<std::string, EtcdEntry> entries;
   std::int64_t revision = 0;
   int restarts = 0;
+  std::size_t members = 1;  // They share the entries, and restart together.
+  std::size_t silent_members = 0;
   std::map<std::string, ShardRecord> newest_records;  // By shard, even if it has lost them since.
 };
 

@@ -23,6 +23,9 @@ int main(int count, char** arguments) {
   program.add_flag_callback(
       "--on-demand", [&] { runs.play = simulation::play_on_demand; },
       "Restore each shard on demand before the usual acts");
+  program.add_flag_callback(
+      "--rivals", [&] { runs.play = simulation::play_rivals; },
+      "Give each shard cause to doubt etcd, in place of the usual acts");
   program
       .add_option_function<int>(
           "--years",

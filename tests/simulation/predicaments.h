@@ -18,6 +18,8 @@ class Predicaments {
   void bring_all_back();
   // Gives what was saved before the call, once that is archived.
   Reach await_archive();
+  void recover_etcd(const Losses& losses);
+  std::vector<Host*> standbys();
 
  private:
   void lose_one_node();
@@ -37,10 +39,8 @@ class Predicaments {
   void strand_the_primary();
   void stall_a_successor();
 
-  void recover_etcd(const Losses& losses);
   void lead_with_a_newcomer();
   void write_and_checkpoint(std::uint64_t bytes);
-  std::vector<Host*> standbys();
   void take_away(Host& host);
   void stall(Host& host);
 

@@ -10,6 +10,7 @@ namespace tideline::simulation {
 [[noreturn]] void play_scenario();
 [[noreturn]] void play_rollbacks();
 [[noreturn]] void play_on_demand();
+[[noreturn]] void play_rivals();
 // Two years of a schedule with two repositories.
 [[noreturn]] void play_years(std::chrono::days between_backups);
 // Tells what a node logs, and ends the run at a crash that no fault explains.

@@ -7,6 +7,7 @@
 #include "simulation/mounts.h"
 #include "simulation/older_files.h"
 #include "simulation/rejoins.h"
+#include "simulation/rivals.h"
 #include "simulation/runs.h"
 #include "simulation/watch.h"
 
@@ -15,7 +16,7 @@ namespace {
 
 class Scenario {
  public:
-  Scenario() {
+  explicit Scenario(const std::function<void(Config&)>& adjust = [](Config&) {}) : shard_(adjust) {
     shard_.on_host = [this](Host& host) {
       host.on_status = [this, &host](const NodeStatus& status) { watch_.note(host, status); };
       host.on_report = std::bind_front(&Watch::hear, &watch_, std::cref(host));
@@ -58,6 +59,13 @@ class Scenario {
       restores_.back_up(shard_.primary());  // Its archive does not go back to the beginning.
     }
     if (dice().one_in(6)) return Disasters(shard_, load_, faults_, restores_, predicaments_).play_one();
+    check_the_end();
+  }
+
+  void play_rivals() {
+    await_health("the start");
+    Rivals(shard_, load_, faults_, commands_, predicaments_).play_one();
+    await_health("a doubt about etcd");
     check_the_end();
   }
 
@@ -186,6 +194,19 @@ void play_on_demand() {
     Scenario scenario;
     scenario.restore_on_demand();
     scenario.play();
+    end_run();
+  });
+}
+
+void play_rivals() {
+  divert_reports(hear_report);
+  direct([] {
+    Scenario scenario([](Config& config) {
+      if (!dice().one_in(3))
+        config.etcd_endpoints.insert(config.etcd_endpoints.end(),
+                                     {"http://127.0.1.1:2381", "http://127.0.1.1:2383"});
+    });
+    scenario.play_rivals();
     end_run();
   });
 }

@@ -46,6 +46,7 @@ Shard::Shard(const std::function<void(Config&)>& adjust)
   world().scheduler.process().machine->mounts["store"].disk = store;
   world().scheduler.process().machine->mounts["second"].disk = second_store;
   adjust(settings);
+  etcd.members = settings.etcd_endpoints.size();
   second_store->latency = dice().spread(200us, 5ms);
   store->latency = dice().spread(200us, 5ms);
   world().network.latency = dice().spread(100us, 2ms);

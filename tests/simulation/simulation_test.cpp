@@ -37,6 +37,11 @@ TEST(Simulation, KeepsThePromisesWhilePagesAreAbsent) {
   EXPECT_EQ(expect_to_pass(runs).size(), runs.count);
 }
 
+TEST(Simulation, KeepsRivalsApart) {
+  const Runs runs{.count = kSanitized ? 2 : 24, .play = play_rivals};
+  EXPECT_EQ(expect_to_pass(runs).size(), runs.count);
+}
+
 TEST(Simulation, KeepsWhatThePolicySaysForTwoYears) {
   const Runs runs{.play = [] { play_years(std::chrono::days(kSanitized ? 30 : 12)); }};
   EXPECT_EQ(expect_to_pass(runs).size(), runs.count);

@@ -1,6 +1,7 @@
 #include "node/peers/messages.h"
 
 #include <array>
+#include "shard/notice.h"
 
 namespace tideline {
 namespace {
@@ -83,13 +84,15 @@ Bytes encode(const NodeReport& report) {
   put_names(out_later, report.withdrawn);
   out_later.put(static_cast<std::uint8_t>(report.needs.size()));
   for (const auto& [name, from] : report.needs) out_later.put_sized(name).put(from);
-  out_later.put(report.notice).put(report.led_generation);
+  out_later.put(newest_of(report.notices)).put(report.led_generation);
   out_later.put(report.inheritance.timeline)
       .put(static_cast<std::uint8_t>(report.inheritance.lineage.size()));
   for (const Incarnation each : report.inheritance.lineage) out_later.put(each);
   out_later.put(static_cast<std::uint8_t>(report.lacks_pages))
       .put(static_cast<std::uint8_t>(report.has_origin))
       .put(static_cast<std::uint8_t>(report.gives_notice));
+  out_later.put(static_cast<std::uint8_t>(report.notices.size()));
+  for (const std::uint64_t notice : report.notices) out_later.put(notice);
   out.put_sized(later);
   return bytes;
 }
@@ -124,7 +127,7 @@ Result<NodeReport> decode_report(ByteView bytes) {
     const std::string name(later.get_sized());
     report.needs[name] = later.get<Lsn>();
   }
-  report.notice = later.get<std::uint64_t>();
+  if (const auto newest = later.get<std::uint64_t>(); newest != 0) report.notices = {newest};
   report.led_generation = later.get<std::uint64_t>();
   report.inheritance.timeline = later.get<Timeline>();
   for (auto left = later.get<std::uint8_t>(); left > 0 && later.ok(); --left)
@@ -132,6 +135,8 @@ Result<NodeReport> decode_report(ByteView bytes) {
   report.lacks_pages = later.get<std::uint8_t>() != 0;
   report.has_origin = later.get<std::uint8_t>() != 0;
   report.gives_notice = later.get<std::uint8_t>() != 0;
+  for (auto left = later.get<std::uint8_t>(); left > 0 && later.ok(); --left)
+    report.notices.insert(later.get<std::uint64_t>());
   TRY(finish(in));
   return report;
 }

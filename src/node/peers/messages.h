@@ -18,6 +18,7 @@ enum class Request : MessageType {
   kTryDisk = 9,         // A Resource and the Work for that disk; gives nothing if it was done in time.
   kTryProcessor = 10,   // Gives try_processor().
   kNotice = 11,         // See shard/notice.h; gives a NodeReport, once that notice is durable.
+  kRuleOutRivals = 12,  // Gives nothing, once the primary has done that anew.
   kHelpBackup = 20,     // See repo::BackupRunner::help().
   kConfirmSaved = 21,   // Gives Leader::confirmed_saved().
   kHurryArchive = 22,   // Gives nothing, once all that is saved is archived, or after some seconds.

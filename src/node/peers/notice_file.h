@@ -1,13 +1,12 @@
 #pragma once
 
-#include <atomic>
-
 #include "runtime/file.h"
 #include "runtime/sync.h"
+#include "shard/notice.h"
 
 namespace tideline {
 
-// The newest notice that this node is a witness of. See shard/notice.h. Thread-safe.
+// The notices that this node is a witness of. See shard/notice.h. Thread-safe.
 class NoticeFile {
  public:
   // Stands for a file that cannot be read. It is open under every record.
@@ -15,8 +14,7 @@ class NoticeFile {
 
   explicit NoticeFile(const Path& data_dir);
 
-  // Zero if there is none.
-  [[nodiscard]] std::uint64_t newest() const { return newest_; }
+  [[nodiscard]] Notices held() const;
   // Durable on return.
   [[nodiscard]] Result<> store(std::uint64_t notice);
   // Call it with each generation that etcd gives. An unreadable notice becomes one of that generation: either
@@ -24,11 +22,13 @@ class NoticeFile {
   void mend(std::uint64_t generation);
 
  private:
-  [[nodiscard]] Result<> write(std::uint64_t generation) REQUIRES(writing_);
+  [[nodiscard]] Result<> write(Notices notices) REQUIRES(writing_);
+  void hold(Notices notices) REQUIRES(writing_);
 
   const Path file_;
   Mutex writing_;
-  std::atomic<std::uint64_t> newest_;
+  mutable Mutex mutex_;  // Never held while the disk is awaited.
+  Notices held_ GUARDED_BY(mutex_);
 };
 
 }  // namespace tideline

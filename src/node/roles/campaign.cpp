@@ -18,6 +18,7 @@ namespace tideline {
 namespace {
 
 constexpr std::size_t kFetchBytes = 4 * kMiB;
+constexpr Duration kWaitForFarMembers = 500ms;
 
 std::vector<NodeReport> with(std::vector<NodeReport> reports, NodeReport own) {
   reports.push_back(std::move(own));
@@ -192,6 +193,24 @@ Result<> check_fenced(Links& links, const ShardRecord& claim, Reports fenced, co
   return rule_out_rivals(links, claim, fenced, lost, stop);
 }
 
+// Without those that were too slow for the probe, the election may have to wait for etcd or the repository.
+std::vector<NodeReport> with_far_members(Standing& standing, Links& links, const ShardRecord& record,
+                                         Reports probed, const std::stop_token& stop) {
+  const auto joined = [&](Canvass answers) {
+    answers.reports.insert(answers.reports.end(), probed.begin(), probed.end());
+    return std::move(answers.reports);
+  };
+  const auto enough = [&](const Canvass& answers) {
+    return doubt_about(record, standing.self(), joined(answers)) == Doubt::kNone;
+  };
+  if (enough({})) return joined({});
+  std::vector<Member> unheard = record.members;
+  std::erase_if(unheard, [&](const Member& member) {
+    return member.name == record.claimant || report_of(probed, member.name) != nullptr;
+  });
+  return joined(links.peers->canvass(unheard, {.patience = kWaitForFarMembers, .enough = enough}, stop));
+}
+
 Result<> check_could_take(const ArchivedLog& archive, const ShardRecord& record, Reports probed,
                           const std::string& self) {
   const auto able = [&](const NodeReport& node) { return can_adopt(node, archive.history); };
@@ -237,6 +256,10 @@ std::vector<NodeReport> probe_members(Standing& standing, Links& links, const Sh
 Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Service& service,
                          const ShardRecord& record, Reports probed, Mandate mandate, Losses losses,
                          const std::stop_token& called_off) {
+  const std::vector<NodeReport> heard = mandate == Mandate::kNone
+                                            ? with_far_members(standing, links, record, probed, called_off)
+                                            : std::vector(probed.begin(), probed.end());
+  probed = heard;
   losses.repository |= record.lost_repository;
   losses.second_repository |= record.lost_second_repository;
   const bool takes_archive = mandate == Mandate::kAcceptDataLoss || record.awaits_archive;
@@ -253,6 +276,9 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
     if (!losses.repository) TRY(check_keeps_rollback(record, probed, archive));
   } else {
     TRY(check_record_is_current(standing, links, record, probed, called_off, losses.members));
+    // The look after the fence decides. This one only keeps a node from claiming again and again.
+    if (record.electing() && may_be_left_behind(record, probed))
+      TRY(rule_out_lone_rival(standing, links, record, probed, losses.members, called_off));
   }
   ShardRecord claim = with_claim(record, links.config.name, known, random_id());
   // It is part of the claim, since followers cut their logs before the timeline is recorded.
@@ -275,6 +301,8 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
       TRY(fence_members(standing, links, claim, probed, victory.turn, mandate, losses, abandons));
   victory.accepts_loss = mandate == Mandate::kAcceptDataLoss;
   if (!victory.accepts_loss) TRY(check_fenced(links, claim, reports, losses.members, stop));
+  if (!victory.accepts_loss && may_be_left_behind(record, probed))
+    TRY(rule_out_lone_rival(standing, links, claim, reports, losses.members, stop));
   if (!gives_notice && election_needs_notice(claim, reports))
     TRY(give_notice(links, claim, losses.gone_for_good(), stop));
   TRY(fault_point("election.fenced"));

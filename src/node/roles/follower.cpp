@@ -23,6 +23,8 @@ namespace {
 constexpr Duration kCurrentWithin = 750ms;  // A node serves once it is no further behind than this.
 constexpr Duration kLagSampleGap = 20ms;
 constexpr Duration kNoticeTime = 30ms;
+constexpr Duration kNamingTime = 2s;
+constexpr Duration kLongestProof = 5s;
 constexpr Duration kDamageCheckGap = 500ms;
 constexpr std::uint64_t kLeastLeadBytes = 64 * kMiB;  // Of the log over replay. Less would leave links idle.
 constexpr Duration kTurnGap = 50ms;
@@ -513,7 +515,7 @@ class Follower {
     sleep_for(kNoticeTime, stop);
     const Lsn least =
         std::max({primary.saved, receiver_->primary().saved, primary.history.entries().back().start + 1});
-    await_being_named(stop);
+    await_unrivalled_primary(stop);
     PositionTrail saved(kCurrentWithin);
     while (!stop.stop_requested() && !instance.failure()) {
       saved.note(now(), receiver_->primary().saved);
@@ -550,17 +552,22 @@ class Follower {
 
   // An older disk takes this machine's member of etcd back too, which may then name a deposed primary. What
   // that one has saved does not cover what this node showed before. But it names no new process.
-  void await_being_named(const std::stop_token& stop) {
+  void await_unrivalled_primary(const std::stop_token& stop) {
     if (!config_.etcd_peers.contains(config_.name)) return;
     const auto may_serve = [this] {
       return primary_names_all_ ? links_.records.known()->seat(config_.name) == standing_.self()
                                 : !primary_was_cut_off_;
     };
+    const Instant named_by = now() + kNamingTime;
     for (Backoff pause(5ms, kDamageCheckGap); !may_serve() && !service_.instance()->failure();) {
       standing_.set_reason(following() + ", which has yet to show that it still leads", false);
       if (!sleep_for(pause.next(), stop)) return;
       ask_leader(stop);
       (void)links_.records.refresh(stop);
+      // etcd may take no writes.
+      if (now() > named_by && !may_serve() &&
+          links_.peers->call(leader_, Request::kRuleOutRivals, {}, now() + kLongestProof, stop))
+        return;
     }
   }
 

@@ -6,14 +6,12 @@
 #include "node/roles/leader.h"
 #include "node/roles/notices.h"
 #include "node/roles/record_check.h"
-#include "shard/notice.h"
 #include "shard/whole_copies.h"
 
 namespace tideline {
 namespace {
 
 constexpr Duration kCountingTime = 5s;
-constexpr Duration kTellingTime = 2s;
 
 // Removing the members that an election doubts must not be a way around that doubt.
 Result<> check_before_removal(Standing& standing, Links& links, const std::string& name) {
@@ -56,12 +54,13 @@ Result<> check_copies_without(Standing& standing, Links& links, const std::strin
   return judge(links.peers->canvass(record.members, question, stop));
 }
 
-Result<> add_to_shard(Standing& standing, Links& links, Service& service, const Member& member, bool barred) {
+Result<> add_to_shard(Links& links, Service& service, const Member& member, bool barred) {
   const auto leader = service.leader.borrow();
   if (!leader) return fail(not_primary(links));
   const std::stop_token& stop = leader.recalled();
+  ShardRecord before;
   const auto add = [&](ShardRecord& record) -> Result<> {
-    const ShardRecord before = record;
+    before = record;
     TRY(record.add_member(member));
     if (barred) (void)record.set_barred(member.name, true);  // Unless it is needed to save writes.
     if (record.claimed != leader->timeline()) return fail(not_primary(links));
@@ -70,11 +69,7 @@ Result<> add_to_shard(Standing& standing, Links& links, Service& service, const 
     return give_notice(links, before, record, stop);
   };
   const ShardRecord added = TRY(links.records.update(add, stop));
-  // No reader of an older record would ask the new member. This shows those that it does ask that there is a
-  // newer.
-  std::vector<Member> others = added.members;
-  std::erase(others, member);
-  spread_notice(links, others, notice_by(standing.self().incarnation, added), kTellingTime);
+  announce_members(links, before, added, stop);
   return {};
 }
 
@@ -88,14 +83,18 @@ Result<> remove_from_shard(Standing& standing, Links& links, Service& service, c
   if (!leader) TRY(check_before_removal(standing, links, name));
   if (!accept_one_copy) TRY(check_copies_without(standing, links, name, stop));
   if (leader) TRY(leader->sync_keeper().record_keeper().check({name}, stop));
+  ShardRecord before;
   const auto remove_from = [&](ShardRecord& record) -> Result<> {
+    before = record;
     if (record.member(name) == nullptr) return {};  // The last standby leaves together with its seat.
-    const ShardRecord before = record;
     TRY(record.remove_member(name));
+    // That closes the notice. Without a primary, the next election does.
+    if (leader && record.claimed == leader->timeline()) record.begin_epoch();
     return give_notice(links, before, record, stop);
   };
   const auto remove = [&]() -> Result<> {
-    TRY(links.records.update(remove_from, stop));
+    const ShardRecord removed = TRY(links.records.update(remove_from, stop));
+    if (leader) announce_members(links, before, removed, stop);
     return {};
   };
   return leader ? leader->sync_keeper().without(name, remove, stop) : remove();

@@ -14,18 +14,35 @@ namespace tideline {
 namespace {
 
 constexpr Duration kLongestNotice = 15s;
+constexpr Duration kLongestAnnouncement = 10s;
+constexpr Duration kLongestPromptAnswer = 1s;
+
+// So many of these members, or else the repository, must store a notice.
+struct Quorum {
+  std::vector<Member> members;
+  std::size_t size = kNoticeWitnesses;
+  Names lost;
+};
+
+Quorum two_of_both(const ShardRecord& record, const ShardRecord& next) {
+  return {.members = (next.members.size() < record.members.size() ? next : record).members, .size = 2};
+}
+
+bool gives_notices(const Links& links, const ShardRecord& record) {
+  return record.all_give_notice || wants_notices(links.config);
+}
 
 class Notice {
  public:
-  Notice(Links& links, const ShardRecord& record, const Names& lost)
-      : links_(links), record_(record), lost_(lost) {}
+  Notice(Links& links, std::uint64_t notice, Quorum quorum)
+      : links_(links), notice_(notice), quorum_(std::move(quorum)) {}
 
-  // The repository is asked only if too few members are prompt.
-  Result<> give(const std::stop_token& stop) {
+  // The repository is asked only if too few members are prompt. Gives those that it still waits for.
+  Names give(const std::stop_token& stop) {
     if (links_.notice.store(notice_)) witnesses_.insert(links_.config.name);
-    if (ask_members(links_.config.failover_timeout / 4, stop)) return {};
+    if (ask_members(std::min(links_.config.failover_timeout / 4, kLongestPromptAnswer), stop)) return {};
     const Duration patience = links_.config.failover_timeout + kLongestNotice;
-    {
+    if (links_.repo.repository()) {
       // A member may return while the repository hangs.
       const TimeLimit limit(patience, stop);
       const EitherStop enough(limit.token());
@@ -37,36 +54,33 @@ class Notice {
     }
     if (has_witnesses() || ask_members(patience, stop)) return {};
     Names silent;
-    for (const Member& member : record_.members) {
+    for (const Member& member : quorum_.members) {
       if (!witnesses_.contains(member.name)) silent.push_back(member.name);
     }
-    return fail(ErrorCode::kUnavailable,
-                "waiting for {}, or for the repository, to witness that another node may save writes; {}",
-                fmt::join(silent, " or "), way_past_witnesses(silent));
+    return silent;
   }
 
  private:
-  [[nodiscard]] bool has_witnesses() const { return in_repository_ || witnesses_.size() >= kNoticeWitnesses; }
+  [[nodiscard]] bool has_witnesses() const { return in_repository_ || witnesses_.size() >= quorum_.size; }
 
   // Whether there are enough witnesses then.
   bool ask_members(Duration patience, const std::stop_token& stop) {
     const auto enough = [&](const Canvass& answers) {
       for (const NodeReport& report : answers.reports) witnesses_.insert(report.name);
       // A reader never hears that one, so it doubts the record as soon as it misses any other.
-      for (const std::string& name : lost_) witnesses_.insert(name);
+      for (const std::string& name : quorum_.lost) witnesses_.insert(name);
       return has_witnesses();
     };
     const Question question{.request = Request::kNotice,
                             .payload = Bytes(bytes_of(notice_)),
                             .patience = patience,
                             .enough = enough};
-    return enough(links_.peers->canvass(record_.members, question, stop));
+    return enough(links_.peers->canvass(quorum_.members, question, stop));
   }
 
   Links& links_;
-  const ShardRecord& record_;
-  const Names& lost_;
-  const std::uint64_t notice_ = notice_by(links_.peers->self().incarnation, record_);
+  const std::uint64_t notice_;
+  const Quorum quorum_;
   std::set<std::string> witnesses_;
   std::atomic<bool> in_repository_ = false;
 };
@@ -79,14 +93,44 @@ bool wants_notices(const Config& config) {
 
 Result<> give_notice(Links& links, const ShardRecord& record, const Names& lost,
                      const std::stop_token& stop) {
-  if (!record.all_give_notice && !wants_notices(links.config)) return {};
-  // Without a repository, no election relies on notices.
-  return links.repo.repository() ? Notice(links, record, lost).give(stop) : Result<>();
+  // Without a repository, no election relies on these.
+  if (!gives_notices(links, record) || !links.repo.repository()) return {};
+  const Names silent = Notice(links, notice_by(links.peers->self().incarnation, record),
+                              {.members = record.members, .lost = lost})
+                           .give(stop);
+  if (silent.empty()) return {};
+  return fail(ErrorCode::kUnavailable,
+              "waiting for {}, or for the repository, to witness that another node may save writes; {}",
+              fmt::join(silent, " or "), way_past_witnesses(silent));
 }
 
 Result<> give_notice(Links& links, const ShardRecord& record, const ShardRecord& next,
                      const std::stop_token& stop, const Names& lost) {
-  return needs_notice(record, next) ? give_notice(links, record, lost, stop) : Result<>();
+  if (needs_notice(record, next)) TRY(give_notice(links, record, lost, stop));
+  if (!may_leave_voters_behind(record, next)) return {};
+  // Only the primary adds a member, but any node may remove one.
+  const std::uint64_t notice = next.members.size() > record.members.size()
+                                   ? notice_by(links.peers->self().incarnation, record)
+                                   : notice_by_nobody(record);
+  const Names silent = Notice(links, notice, two_of_both(record, next)).give(stop);
+  if (silent.empty()) return {};
+  return fail(
+      ErrorCode::kUnavailable,
+      "waiting for {}{} to witness the change of members; if that is lost for good, first run `tideline "
+      "failover --accept-data-loss`",
+      fmt::join(silent, " or "), links.repo.repository() ? ", or for the repository," : "");
+}
+
+void announce_members(Links& links, const ShardRecord& before, const ShardRecord& stored,
+                      const std::stop_token& stop) {
+  // Two members elect only together, but one of them may be on an older disk.
+  const bool outgrows_pair = before.members.size() == 2 && stored.members.size() > 2 && !before.growing;
+  if (!outgrows_pair && !may_leave_voters_behind(before, stored)) return;
+  const Names silent = Notice(links, notice_of_epoch(stored), two_of_both(before, stored))
+                           .give(TimeLimit(kLongestAnnouncement, stop).token());
+  if (!silent.empty())
+    report_warning("notice.unstored", "neither {} nor a repository has heard of the change of members",
+                   fmt::join(silent, " nor "));
 }
 
 void spread_notice(Links& links, const std::vector<Member>& others, std::uint64_t notice, Duration patience) {

@@ -18,6 +18,11 @@ namespace tideline {
 [[nodiscard]] Result<> give_notice(Links& links, const ShardRecord& record, const ShardRecord& next,
                                    const std::stop_token& stop, const Names& lost = {});
 
+// Once `stored` has replaced `before`: tells the witnesses of may_leave_voters_behind() that the change took
+// effect, if they answer.
+void announce_members(Links& links, const ShardRecord& before, const ShardRecord& stored,
+                      const std::stop_token& stop);
+
 // Has this node store a notice, and those of `others` that answer within `patience`.
 void spread_notice(Links& links, const std::vector<Member>& others, std::uint64_t notice, Duration patience);
 

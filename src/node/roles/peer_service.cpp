@@ -62,6 +62,12 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
     case Request::kNotice:
       TRY(links.notice.store(Decoder(message.payload).get<std::uint64_t>()));
       return encode(standing.report());
+    case Request::kRuleOutRivals: {
+      const auto leader = service.leader.borrow();
+      if (!leader) return fail(ErrorCode::kUnavailable, "{} is not the primary", links.config.name);
+      TRY(leader->sync_keeper().record_keeper().check({}, EitherStop(stop, leader.recalled()).token()));
+      return Bytes();
+    }
     case Request::kReadLog:
       return read_log(storage, links, message.payload);
     case Request::kTakeOver:

@@ -4,6 +4,7 @@
 
 #include "node/common/time_limit.h"
 #include "repo/store/notices.h"
+#include "runtime/promise.h"
 #include "shard/notice.h"
 #include "shard/rivals.h"
 
@@ -11,6 +12,7 @@ namespace tideline {
 namespace {
 
 constexpr Duration kWaitForRepository = 15s;
+constexpr Duration kLongestGlance = 5s;
 constexpr Duration kQuickRound =
     50ms;  // etcd or the repository can usually speak for those that take longer.
 constexpr Duration kPatientRound = 2s;
@@ -29,15 +31,42 @@ Error unproven(const ShardRecord& record, Reports reports, bool repository_would
               unheard.empty() ? "run `tideline failover --accept-data-loss`" : way_past_doubt(unheard))};
 }
 
-// Empty if the repository does not answer.
-std::optional<bool> repository_knows_no_rival(Links& links, const ShardRecord& record,
-                                              const std::stop_token& stop) {
-  if (!links.repo.repository()) return false;  // Nobody gives notices then.
-  const TimeLimit limit(links.config.failover_timeout + kWaitForRepository, stop);
-  const Result<std::uint64_t> notice = repo::newest_notice(
-      *links.repo.repository(), notice_by(own_seat(links).incarnation, record), limit.token());
-  return notice ? std::optional(!is_open(*notice, record)) : std::nullopt;
-}
+// Asks the repository and etcd at once, since either may hang.
+class Witnesses {
+ public:
+  Witnesses(Links& links, const ShardRecord& record, const std::stop_token& stop)
+      : links_(links), record_(record), stop_(stop), settled_(stop) {}
+
+  // With `decides`, etcd is not awaited once the repository has shown no rival's notice.
+  void ask_repository(Reports reports, bool decides) {
+    if (!links_.repo.repository()) return notices_.keep(std::nullopt);
+    reader_ = start_task("notice-reader", [this, reports, decides](const std::stop_token& done) {
+      const EitherStop either(stop_, done);
+      const TimeLimit limit(links_.config.failover_timeout + kWaitForRepository, either.token());
+      const Result<Notices> read = repo::read_notices(*links_.repo.repository(), limit.token());
+      notices_.keep(read ? std::optional(*read) : std::nullopt);
+      if (decides && read && !has_rivals_notice(*read, record_, reports)) settled_.source().request_stop();
+    });
+  }
+
+  // Requires ask_repository(). Empty if that has not answered by then.
+  [[nodiscard]] std::optional<Notices> repositorys_notices(Instant deadline = kNever) const {
+    return notices_.wait_until(deadline) ? notices_.get() : std::nullopt;
+  }
+
+  [[nodiscard]] RanOn ask_etcd() const {
+    return links_.records.continuity().ran_on(
+        [this] { return reread_claim(links_, record_.claimed, settled_.token()); }, settled_.token());
+  }
+
+ private:
+  Links& links_;
+  const ShardRecord& record_;
+  const std::stop_token stop_;
+  const EitherStop settled_;
+  const Promise<std::optional<Notices>> notices_;
+  Task reader_;
+};
 
 }  // namespace
 
@@ -61,28 +90,43 @@ Result<> rule_out_rivals(Links& links, const ShardRecord& record, Reports report
   Doubt doubt = doubt_about(record, self, reports, restarts_beside(lost, reports));
   if (doubt == Doubt::kNone) return {};
 
-  // The repository or a member of etcd may hang, so both are asked at once.
-  const EitherStop settled(stop);
-  std::optional<bool> no_notice;
-  Task witness;
-  if (doubt_about(record, self, reports, Restarts::kExcused) != Doubt::kUntilHeard) {
-    witness = start_task(
-        "notice-reader", [&, decides = doubt == Doubt::kUnlessWitnessed](const std::stop_token& done) {
-          no_notice = repository_knows_no_rival(links, record, EitherStop(stop, done).token());
-          if (decides && no_notice == true) settled.source().request_stop();
-        });
-  }
-  const RanOn ran_on = links.records.continuity().ran_on(
-      [&] { return reread_claim(links, record.claimed, settled.token()); }, settled.token());
+  Witnesses witnesses(links, record, stop);
+  if (doubt_about(record, self, reports, Restarts::kExcused) != Doubt::kUntilHeard)
+    witnesses.ask_repository(reports, doubt == Doubt::kUnlessWitnessed);
+  const RanOn ran_on = witnesses.ask_etcd();
   if (ran_on.all) return {};
   const bool own_etcd = !links.config.etcd_peers.empty();
   doubt =
       std::min(doubt, doubt_about(record, self, reports, restarts_beside(ran_on, own_etcd, record, reports)));
   if (doubt == Doubt::kNone) return {};
   if (doubt == Doubt::kUntilHeard) return fail(unproven(record, reports, false));
-  witness.join();
-  if (no_notice == true) return {};
-  return fail(unproven(record, reports, !no_notice));
+  const std::optional<Notices> notices = witnesses.repositorys_notices();
+  if (notices && !has_rivals_notice(*notices, record, reports)) return {};
+  return fail(unproven(record, reports, !notices && links.repo.repository()));
+}
+
+Result<> rule_out_lone_rival(Standing& standing, Links& links, const ShardRecord& record, Reports reports,
+                             const Names& lost, const std::stop_token& stop) {
+  const bool members_noticed = members_have_rivals_notice(record, reports);
+  if (!members_noticed && !links.repo.repository()) return {};
+  const Instant glance_ends = now() + std::min(links.config.failover_timeout, kLongestGlance);
+  Witnesses witnesses(links, record, stop);
+  witnesses.ask_repository(reports, !members_noticed);
+  const RanOn ran_on = witnesses.ask_etcd();
+  if (ran_on.all) return {};
+
+  // The loss of one machine, or a restart of all, must not wait for the repository, nor for a change that was
+  // only begun.
+  const bool needs_proof =
+      ran_on.members.empty() && !account_for_members(unheard_members(record, reports), {.members = lost});
+  const std::optional<Notices> notices = witnesses.repositorys_notices(needs_proof ? kNever : glance_ends);
+  if (const std::uint64_t epoch = notices ? epoch_of(newest_of(*notices)) : 0; epoch > record.generation) {
+    standing.led_under(epoch);  // So that no election goes by this record again.
+    return fail(ErrorCode::kConflict, "the repository knows of a newer shard record than etcd gave");
+  }
+  if (!needs_proof || (notices && !members_noticed && !has_rivals_notice(*notices, record, reports)))
+    return {};
+  return fail(unproven(record, reports, !notices && !members_noticed));
 }
 
 Result<> look_for_rivals(Standing& standing, Links& links, const ShardRecord& record, const Names& lost,
@@ -94,22 +138,39 @@ Result<> look_for_rivals(Standing& standing, Links& links, const ShardRecord& re
     std::erase_if(answers.reports, [&](const NodeReport& node) { return node.promised != record.claimed; });
     return std::move(answers.reports);
   };
-  const auto enough = [&](const Canvass& answers) {
-    return doubt_about(record, standing.self(), loyal(answers)) == Doubt::kNone;
+  const auto doubt_after = [&](const Canvass& answers) {
+    return doubt_about(record, standing.self(), loyal(answers));
   };
-  Result<> outcome;
-  for (const Duration patience : {kQuickRound, kPatientRound}) {
+  const auto ask_until_below = [&](Doubt doubt, Duration patience, const std::stop_token& until) {
     const std::uint64_t generation = links.records.known()->generation;
-    const Canvass answers = links.peers->canvass(
+    const auto enough = [&](const Canvass& answers) { return doubt_after(answers) < doubt; };
+    return links.peers->canvass(
         record.members, {.payload = Bytes(bytes_of(generation)), .patience = patience, .enough = enough},
-        stop);
+        until);
+  };
+
+  for (Canvass answers = ask_until_below(Doubt::kUnlessWitnessed, kQuickRound, stop);;) {
     // One of them may only have read etcd later than this node.
     if (!check_against_members(*links.records.known(), answers.reports))
       TRY(check_against_members(TRY(links.records.refresh(stop)), answers.reports));
-    outcome = rule_out_rivals(links, record, loyal(answers), lost, stop);
-    if (outcome || answers.reports.size() + answers.failures.size() + 1 >= record.members.size()) break;
+    const Doubt doubt = doubt_after(answers);
+    if (doubt == Doubt::kNone ||
+        answers.reports.size() + answers.failures.size() + 1 >= record.members.size())
+      return rule_out_rivals(links, record, loyal(answers), lost, stop);
+
+    // A far member may still be quicker than a silent member of etcd, or a repository that hangs.
+    const EitherStop overtaken(stop);
+    Canvass later;
+    Task patient_round = start_task("patient-round", [&](const std::stop_token& done) {
+      later = ask_until_below(doubt, kPatientRound, EitherStop(stop, done).token());
+      if (doubt_after(later) < doubt) overtaken.source().request_stop();
+    });
+    Result<> outcome = rule_out_rivals(links, record, loyal(answers), lost, overtaken.token());
+    if (outcome) return {};
+    patient_round.join();
+    if (doubt_after(later) >= doubt && later.reports.size() <= answers.reports.size()) return outcome;
+    answers = std::move(later);
   }
-  return outcome;
 }
 
 }  // namespace tideline

@@ -17,6 +17,11 @@ namespace tideline {
 [[nodiscard]] Result<> look_for_rivals(Standing& standing, Links& links, const ShardRecord& record,
                                        const Names& lost, const std::stop_token& stop);
 
+// For a candidate that may_be_left_behind(): fails if a suspect may have changed the members, and gone on
+// without all of `reports`.
+[[nodiscard]] Result<> rule_out_lone_rival(Standing& standing, Links& links, const ShardRecord& record,
+                                           Reports reports, const Names& lost, const std::stop_token& stop);
+
 // Fails if a member has seen a later record.
 [[nodiscard]] Result<> check_against_members(const ShardRecord& record, Reports reports);
 

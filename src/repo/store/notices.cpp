@@ -14,15 +14,13 @@ Result<> store_notice(Repository& repository, std::uint64_t generation, const st
   return repository.put(fmt::format("{}/{}", kFolder, numbered_name<1>({generation})), {}, stop);
 }
 
-Result<std::uint64_t> newest_notice(Repository& repository, std::uint64_t except,
-                                    const std::stop_token& stop) {
+Result<std::set<std::uint64_t>> read_notices(Repository& repository, const std::stop_token& stop) {
   TRY(repository.connect(stop));
-  std::uint64_t newest = 0;
+  std::set<std::uint64_t> notices;
   for (const auto& object : TRY(repository.list(kFolder, stop)).objects) {
-    if (const auto number = numbers_in<1>(object.name); number && number->front() != except)
-      newest = std::max(newest, number->front());
+    if (const auto number = numbers_in<1>(object.name)) notices.insert(number->front());
   }
-  return newest;
+  return notices;
 }
 
 }  // namespace tideline::repo

@@ -1,0 +1,70 @@
+"""A primary changes the members while no standby answers, and etcd then forgets that."""
+
+import contextlib
+import re
+import shutil
+import signal
+
+import harness
+import pytest
+from harness import Payments, eventually
+
+from tests.cluster.test_older_etcd import snapshot_etcd
+from tests.cluster.test_sync_set import lose_together
+
+PAY = "INSERT INTO payments VALUES (1, 5)"
+STANDBYS = ("n2", "n3")
+
+
+@contextlib.contextmanager
+def behind_the_standbys_backs(shard):
+    """Afterwards n1 is down, and etcd has the record from before."""
+    shard.run("pause")
+    shard.sql(Payments.TABLE)
+    shard.await_archive()
+    shard.await_sync_set(*STANDBYS)
+    snapshot_etcd(shard)
+    for name in STANDBYS:
+        shard.signal(name, signal.SIGSTOP)
+    try:
+        yield
+        shard.kill("n1")
+        shard.run("cluster", "stop", "etcd")
+        shutil.rmtree(shard.dir / "etcd")
+        (shard.dir / "snapshot").rename(shard.dir / "etcd")
+        shard.run("cluster", "start", "etcd", check=False)
+    finally:
+        for name in STANDBYS:
+            shard.signal(name, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("repository", ["there", "away"])
+def test_standbys_that_never_heard_of_their_removal_do_not_elect(new_shard, repository):
+    shard = new_shard().up(settings=["failover_timeout=4s"])
+    primary = shard.conninfo("n1")
+    remote = harness.Shard("--config", shard.dir / "n1.toml")  # So that a removal stops no process.
+    with behind_the_standbys_backs(shard):
+        for name in STANDBYS:
+            words = ("node", "remove", name, "--accept-one-copy")
+            eventually("it is removed", lambda words=words: remote.run(*words, check=False).returncode == 0)
+        harness.sql(primary, PAY)
+        if repository == "away":
+            (shard.dir / "repo").rename(shard.dir / "unmounted")
+    doubt = re.compile("newer shard record|gone back in time|went back")
+    eventually("n2 doubts etcd", lambda: doubt.search(shard.refusal("failover", "--to", "n2")))
+    assert not shard.status()["primary"]
+
+
+def test_a_removal_that_no_standby_hears_of_needs_the_repository(steady_shard):
+    shard = steady_shard
+    shard.sql(Payments.TABLE)
+    shard.await_archive()
+    lose_together(shard, *STANDBYS)
+    (shard.dir / "repo").rename(shard.dir / "unmounted")
+    removal = ("node", "remove", "--accept-one-copy")
+    eventually("a refusal", lambda: "to witness the change" in shard.refusal(*removal, "n2"))
+    (shard.dir / "unmounted").rename(shard.dir / "repo")
+    for name in STANDBYS:
+        eventually("it is removed", lambda name=name: shard.run(*removal, name, check=False).returncode == 0)
+    shard.await_state("n1", "primary")
+    shard.sql(PAY)
