@@ -8,8 +8,7 @@ namespace tideline::txn {
 namespace {
 
 constexpr Duration kLongestBurst = 1s;
-// So that one huge DELETE does not hold its session's next statement up for minutes.
-constexpr Duration kLongestWait = 1s;
+constexpr Duration kCancelCheckGap = 50ms;
 
 }  // namespace
 
@@ -22,13 +21,20 @@ void Backlog::report_round(std::uint64_t chores_done, bool more_are_due) {
   granted_more_.notify_all();
 }
 
-void Backlog::wait_for_turn(std::uint64_t chores) {
+void Backlog::wait_for_turn(std::uint64_t chores, Duration& patience,
+                            const std::function<bool()>& is_interrupted) {
+  if (!behind()) patience = kFirstPatience;
   if (chores == 0 || !behind()) return;
   const Waiting waiting(Wait::kTurn);
   std::unique_lock lock(mutex_);
   const std::uint64_t turn = asked_ += chores;
-  if (!granted_more_.wait_for(lock, kLongestWait, [&] { return granted_ >= turn || !behind(); }))
+  const Instant runs_out_at = now() + patience;
+  while (!granted_more_.wait_for(lock, kCancelCheckGap, [&] { return granted_ >= turn || !behind(); })) {
+    if (now() < runs_out_at && !is_interrupted()) continue;
+    if (now() >= runs_out_at) patience *= 2;
     granted_ += chores;
+    return;
+  }
 }
 
 }  // namespace tideline::txn

@@ -2,22 +2,27 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 
 #include "runtime/sync.h"
 
 namespace tideline::txn {
 
-// Keeps writers from outrunning clean-up. A *chore* is a row that clean-up must visit, such as an erased one.
-// While clean-up is behind with chores that no snapshot holds back, sessions may add one for every two that
-// it does. Transactions that leave none never wait. Thread-safe.
+// Keeps writers from outrunning clean-up. A *chore* is a row that clean-up must visit, such as an erased one,
+// or a page full of earlier versions. While clean-up is behind with chores that no snapshot holds back,
+// sessions may add one for every two that it does. Transactions that leave none never wait. Thread-safe.
 class Backlog {
  public:
+  // So that one huge DELETE does not hold its session's next statement up for minutes.
+  static constexpr Duration kFirstPatience = 1s;
+
   // After each round of clean-up.
   void report_round(std::uint64_t chores_done, bool more_are_due);
   [[nodiscard]] bool behind() const { return behind_.load(std::memory_order_relaxed); }
 
-  // For the chores of a session's last transaction. Hold no row.
-  void wait_for_turn(std::uint64_t chores);
+  // For the chores of a session's last transaction. Hold no row. The session's `patience` doubles each time
+  // that it runs out, so that large transactions cannot go on outrunning clean-up.
+  void wait_for_turn(std::uint64_t chores, Duration& patience, const std::function<bool()>& is_interrupted);
 
  private:
   std::atomic<bool> behind_ = false;

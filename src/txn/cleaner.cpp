@@ -159,8 +159,10 @@ Result<> Cleaner::follow_lanes() {
   }
   has_backlog_ = has_backlog_ || !turns.empty();
   // Holding writers back helps only if their chores are what takes the time.
-  primary_.backlog.report_round(chores_done_, !turns.empty() && chores_done_ >= kPagesPerRound);
-  chores_done_ = 0;
+  const bool pages_are_due = std::ranges::count(turns, Pass::kSettle, &Turn::pass) > 0;
+  primary_.backlog.report_round(chores_done_ + pages_spent_,
+                                pages_are_due || (!turns.empty() && chores_done_ >= kPagesPerRound));
+  chores_done_ = pages_spent_ = 0;
   return outcome;
 }
 
@@ -208,8 +210,10 @@ Result<bool> Cleaner::follow_page(const Turn& turn) {
   }
   TRY(free_listed_pages(progress.at.page));
 
-  if (settles && reached.at.page != progress.at.page)
+  if (settles && reached.at.page != progress.at.page) {
     lane.spent.push_back({progress.at.page, reached.at.page, reached.newest});
+    ++pages_spent_;
+  }
   progressed_ = progressed_ || reached.at != progress.at;
   progress = reached;
   return !progress.too_new && progress.at != lane.end;

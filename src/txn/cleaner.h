@@ -94,6 +94,7 @@ class Cleaner {
   std::deque<std::pair<Lsn, TransactionId>> decisions_;
   TransactionId ended_behind_horizon_{};
   std::uint64_t chores_done_ = 0;  // In this round.
+  std::uint64_t pages_spent_ = 0;  // Likewise.
   TransactionId logged_settled_;
   TransactionId logged_decided_;
   TransactionId settled_for_all_{};

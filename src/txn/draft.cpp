@@ -49,6 +49,7 @@ void VersionDraft::compose(const LaneWriter& lane, Waypoints& waypoints, const P
 
   rank_ = replaces ? Waypoints::rank_of(header.writer, place.write_number, old_header.writer) : 0;
   if (rank_ > 0) waypoints.append_shortcut(place.tree, place.key, rank_, stored, record);
+  record_bytes += record.size();
 }
 
 }  // namespace tideline::txn

@@ -37,9 +37,10 @@ class VersionDraft {
   }
 
   Bytes stored;
-  Bytes record;               // With its shortcut, if it has one.
-  std::size_t leaf_room = 0;  // What the leaf must have to spare.
-  std::uint64_t chores = 0;   // Counts the versions that clean-up will have to visit. See Backlog.
+  Bytes record;                    // With its shortcut, if it has one.
+  std::size_t leaf_room = 0;       // What the leaf must have to spare.
+  std::uint64_t chores = 0;        // Counts the versions that clean-up will have to visit. See Backlog.
+  std::uint64_t record_bytes = 0;  // Counts likewise what it will have to read and free.
 
  private:
   RowRecord row_;

@@ -133,7 +133,11 @@ Result<> TransactionState::prepare_write(TreeId tree, bool frees_space) {
 }
 
 void TransactionState::wait_for_turn(Primary& writable) {
-  if (!lane.started()) writable.backlog.wait_for_turn(std::exchange(draft.chores, 0));
+  if (!lane.started()) {
+    const std::uint64_t pages = std::exchange(draft.record_bytes, 0) / kPageBodyBytes;
+    writable.backlog.wait_for_turn(std::exchange(draft.chores, 0) + pages, backlog_patience,
+                                   [this] { return !database.waits.check_interrupt(waiter); });
+  }
   writable.turnstile.wait_for_turn(std::exchange(writes_since_turn, 0));
 }
 

@@ -3,7 +3,6 @@
 import contextlib
 import re
 import select
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -74,38 +73,6 @@ def test_idle_sessions_stay_within_query_memory(small_node):
             session.execute("CREATE TEMP TABLE due ON COMMIT DROP AS SELECT day FROM entries WHERE day = 5")
     with shows_the_bug():
         assert most_memory_mib(small_node) - before <= ALLOWED_MIB
-
-
-@known_issue("no budget counts the states of a user's aggregate")
-def test_an_aggregates_states_stay_within_query_memory(small_node):
-    small_node.sql("""CREATE FUNCTION glue(text, text) RETURNS text LANGUAGE sql STRICT AS 'SELECT $1 || $2';
-        CREATE AGGREGATE joined(text) (SFUNC = glue, STYPE = text)""")
-    before = most_memory_mib(small_node)
-    with contextlib.suppress(psycopg.errors.OutOfMemory):
-        small_node.sql("""SELECT sum(length(lines)) FROM (SELECT joined(lpad(n::text, 1000)) AS lines
-            FROM generate_series(1, 400000) n GROUP BY n % 40000) statements""")
-    with shows_the_bug():
-        assert most_memory_mib(small_node) - before <= ALLOWED_MIB
-
-
-@known_issue("bulk updates leave old row versions faster than they are cleaned up")
-def test_the_pages_of_a_table_level_off_under_bulk_updates(lone_node):
-    table_mib, conninfo = 15, lone_node.conninfo()
-    lone_node.sql("""CREATE TABLE accounts (id int PRIMARY KEY, note text);
-        INSERT INTO accounts SELECT n, '' FROM generate_series(0, 99999) n""")
-
-    def update_a_quarter(first):
-        update = "UPDATE accounts SET note = repeat(md5(random()::text), 4) WHERE id >= %s AND id < %s"
-        with connect(conninfo, autocommit=True) as session:
-            for _ in range(15):
-                session.execute(update, [first, first + 25000])
-
-    with ThreadPoolExecutor(4) as clients:
-        list(clients.map(update_a_quarter, range(0, 100000, 25000)))
-    lone_node.run("cluster", "stop", "n1")
-    size = sum(file.stat().st_blocks * 512 for file in lone_node.dir.glob("n1/pages/*.pages"))
-    with shows_the_bug():
-        assert size >> 20 <= 8 * table_mib
 
 
 @known_issue("ADD COLUMN loads the whole catalog again for each partition")

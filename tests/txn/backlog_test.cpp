@@ -5,6 +5,8 @@
 namespace tideline::txn {
 namespace {
 
+bool never() { return false; }
+
 void fall_behind(Backlog& backlog) {
   for (; !backlog.behind(); sleep_for(50ms)) backlog.report_round(0, true);
 }
@@ -15,12 +17,38 @@ TEST(Backlog, HoldsBackOnlyThoseWhoLeaveChoresAndOnlyWhileCleanUpIsBehind) {
   backlog.report_round(0, true);
   EXPECT_TRUE(!backlog.behind() || now() - began >= 1s);
   fall_behind(backlog);
-  backlog.wait_for_turn(0);
+  Duration patience = Backlog::kFirstPatience;
+  backlog.wait_for_turn(0, patience, never);
   const Instant asked = now();
-  backlog.wait_for_turn(10);
+  backlog.wait_for_turn(10, patience, never);
   EXPECT_GE(now() - asked, 1s);
   backlog.report_round(0, false);
   EXPECT_FALSE(backlog.behind());
+}
+
+TEST(Backlog, WaitsLongerEachTimeUntilCleanUpHasCaughtUpOrTheSessionIsCancelled) {
+  Backlog backlog;
+  fall_behind(backlog);
+  Duration patience = 10ms;
+  backlog.wait_for_turn(10, patience, never);
+  EXPECT_EQ(patience, 20ms);
+  patience = 1h;
+  backlog.wait_for_turn(10, patience, [] { return true; });
+  backlog.report_round(0, false);
+  backlog.wait_for_turn(10, patience, never);
+  EXPECT_EQ(patience, Backlog::kFirstPatience);
+}
+
+TEST_F(TransactionTest, UpdatesThatLeaveWholePagesOfVersionsWaitForCleanUp) {
+  Client client(node);
+  for (int row = 0; row < 100; ++row) must(client.insert(table, fmt::format("k{}", row), Bytes(500, 'a')));
+  client.commit();
+  for (int row = 0; row < 100; ++row) must(client.set(table, fmt::format("k{}", row), Bytes(500, 'b')));
+  client.commit();
+  fall_behind(node.database->parts().primary.load()->backlog);
+  const Instant asked = now();
+  must(client.insert(table, "next", "value"));
+  EXPECT_GE(now() - asked, Backlog::kFirstPatience);
 }
 
 TEST_F(TransactionTest, CleanUpThatIsBehindStripsALeafOfAllThatNoSnapshotNeeds) {

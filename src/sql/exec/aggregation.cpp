@@ -14,7 +14,9 @@ namespace {
 constexpr std::size_t kRowsAhead = 16;
 
 // Such a group grows with its rows, so only one is kept at a time.
-bool collects(const Expr& call) { return function_name(call).contains("_agg"); }
+bool collects(const Expr& call, const Accumulator& accumulator) {
+  return function_name(call).contains("_agg") || accumulator.may_grow();
+}
 
 class Aggregation final : public Operator {
  public:
@@ -31,10 +33,10 @@ class Aggregation final : public Operator {
       const Expr& expr = *call.value;
       auto sorter =
           expr.distinct || !expr.order.empty() ? std::make_unique<Sorter>(workspace(), overseer()) : nullptr;
-      hashable_ = hashable_ && !sorter && !collects(expr);
-      current_.push_back(make_accumulator(expr));
+      const bool grows = collects(expr, *current_.emplace_back(make_accumulator(expr)));
+      hashable_ = hashable_ && !sorter && !grows;
       aggregates_.push_back(
-          {call.slot, std::move(call.value), width_, expr.args.size(), std::move(sorter), collects(expr)});
+          {call.slot, std::move(call.value), width_, expr.args.size(), std::move(sorter), grows});
       width_ += expr.args.size() + (expr.filter ? 1 : 0);
     }
     rows_.resize(width_ * (grouped_input_ ? 1 : kRowsAhead));

@@ -21,6 +21,8 @@ class Accumulator {
   virtual void reset() = 0;
   // What it holds beyond size(), such as a long text.
   [[nodiscard]] virtual std::size_t outside_bytes() const { return 0; }
+  // Whether a user's code makes its state, which can then grow with every row.
+  [[nodiscard]] virtual bool may_grow() const { return false; }
 
   // For keeping many side by side: constructs a copy in size() bytes of the largest alignment.
   [[nodiscard]] virtual std::size_t size() const = 0;

@@ -51,6 +51,7 @@ class SteppedState final : public Placeable<SteppedState> {
     has_begun_ = false;
   }
   [[nodiscard]] std::size_t outside_bytes() const override { return state_.capacity(); }
+  [[nodiscard]] bool may_grow() const override { return true; }
 
  private:
   std::shared_ptr<Stepper> shared_;

@@ -1,0 +1,21 @@
+"""The states of a user's aggregate count against `query_memory`."""
+
+import re
+from pathlib import Path
+
+
+def test_an_aggregates_states_stay_within_query_memory(new_shard):
+    node = new_shard().up(standbys=0, settings=["query_memory=64MiB"])
+
+    def most_memory_mib():
+        return (
+            int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node.pid('n1')}/status").read_text())[1]) // 1024
+        )
+
+    node.sql("""CREATE FUNCTION glue(text, text) RETURNS text LANGUAGE sql STRICT AS 'SELECT $1 || $2';
+        CREATE AGGREGATE joined(text) (SFUNC = glue, STYPE = text)""")
+    before = most_memory_mib()
+    answer = node.sql("""SELECT sum(length(lines)) FROM (SELECT joined(lpad(n::text, 1000)) AS lines
+        FROM generate_series(1, 400000) n GROUP BY n % 40000) statements""")
+    assert answer == [(400_000_000,)]
+    assert most_memory_mib() - before <= 3 * 64  # With the cache, and as much slack.
