@@ -5,7 +5,7 @@ import signal
 
 import psycopg
 import pytest
-from harness import eventually, sql
+from harness import connect, eventually, sql
 from postgres import running_postgres
 from test_subscription_set_ups import PLAIN, outcome, subscribe
 from test_subscriptions import await_error, catch_up
@@ -53,6 +53,24 @@ def test_a_publisher_that_starts_from_an_old_disk_stops_it(lone_node, source, fo
             eventually(
                 "it is disabled", lambda: lone_node.sql("SELECT 1 FROM pg_subscription WHERE NOT subenabled")
             )
+
+
+def test_so_does_one_that_loses_what_a_first_copy_has_brought(lone_node, source, folder):
+    subscribe(lone_node, source, f"{PLAIN}; CREATE TABLE u (id int)", "ALL TABLES", "WITH (enabled = false)")
+    with running_postgres(folder / "old", "-c wal_level=logical", copy_of=source) as old:
+        make_primary_of_same_timeline(old, folder / "old")
+        sql(source, FILLER.format(1_000_000))
+        # So the copy's slot is not ahead of the subscription.
+        lone_node.sql("DROP SUBSCRIPTION s")
+        lone_node.sql(f"CREATE SUBSCRIPTION s CONNECTION '{source}' PUBLICATION feed WITH (enabled = false)")
+        sql(source, "INSERT INTO t VALUES (1)")
+        sql(old, FILLER.format(4_000_000))
+        with connect(lone_node.conninfo()) as obstacle:
+            obstacle.execute("LOCK u")
+            lone_node.sql("ALTER SUBSCRIPTION s ENABLE")
+            eventually("one table is copied", lambda: lone_node.sql("TABLE t"))
+            lone_node.sql(f"ALTER SUBSCRIPTION s CONNECTION '{old}'")
+        await_error(lone_node, "is not the one that was followed")
 
 
 def test_a_publisher_that_merely_crashes_does_not(lone_node, source):

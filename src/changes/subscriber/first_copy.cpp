@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "changes/subscriber/publisher_catalog.h"
+#include "changes/subscriber/tail_check.h"
 #include "runtime/either_stop.h"
 #include "runtime/fault.h"
 #include "sql/types/text.h"
@@ -204,7 +205,8 @@ void describe(PublisherLink& link, const sql::Subscription& subscription, std::v
 
 }  // namespace
 
-void copy_new_tables(const Assignment& assignment, LocalSession& session, const std::string& system_id) {
+void copy_new_tables(const Assignment& assignment, LocalSession& session,
+                     const sql::PublisherPosition& stream) {
   const sql::CatalogPtr catalog = session.runtime().latest_catalog();
   std::vector<TableToCopy> tables = tables_to_copy(assignment.subscription, session, *catalog);
   assignment.show([&](sql::SubscriptionActivity& shown) { shown.tables_to_copy = tables.size(); });
@@ -213,13 +215,15 @@ void copy_new_tables(const Assignment& assignment, LocalSession& session, const 
   // Only a new slot gives a snapshot with a position. It goes with this connection.
   PublisherLink exporter = assignment.connect(PublisherLink::Kind::kReplication, session.ended());
   sql::PublisherPosition snapshot = identify_publisher(exporter);
-  if (snapshot.system_id != system_id)
+  if (snapshot.system_id != stream.system_id)
     throw SqlError(kConnectionFailure, "the publisher's hosts are not one system");
   const std::vector<std::string> slot = exporter.query_row(
       fmt::format("CREATE_REPLICATION_SLOT tideline_copy_{:x} TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT",
                   random_id()),
       3);
   snapshot.position = sql::must(Lsn::parse(slot[1]));
+  if (!exporter.is_tideline())
+    snapshot.tail = read_tail(assignment, stream.position, snapshot.position, session.ended());
   const EitherStop stop(session.ended());
   std::deque<Copier> copiers;
   while (copiers.size() < kCopiers) copiers.emplace_back(assignment, slot[2], stop.token());

@@ -6,6 +6,7 @@ namespace tideline::changes {
 
 // Copies the tables that still want it, side by side and under one snapshot of the publisher. Each commits
 // with that snapshot's position. `session` has no transaction open.
-void copy_new_tables(const Assignment& assignment, LocalSession& session, const std::string& system_id);
+void copy_new_tables(const Assignment& assignment, LocalSession& session,
+                     const sql::PublisherPosition& stream);
 
 }  // namespace tideline::changes

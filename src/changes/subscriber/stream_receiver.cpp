@@ -16,7 +16,6 @@ using sql::SqlError;
 constexpr Duration kLookGap = 20ms;
 constexpr Duration kIdleStoreGap = 200ms;
 constexpr Duration kReportGap = 1s;
-constexpr Duration kLongestSilence = 60s;
 // Rows of so many messages are fetched from the disk together.
 constexpr std::size_t kBatchMessages = 128;
 constexpr std::size_t kBatchBytes = kMiB;
@@ -32,7 +31,12 @@ class StreamReceiver {
         tail_(stored, slot_position),
         stored_(stored),
         passed_(stored_.position),
-        stored_by_(session.runtime().transaction.dependency()) {}
+        stored_by_(session.runtime().transaction.dependency()) {
+    for (const auto& [entry, copy] : session.progress()) {
+      if (copy.position > stored.position && copy.tail.options == stored.tail.options)
+        tails_of_copies_.try_emplace(copy.position, copy, std::max(slot_position, stored.tail.start));
+    }
+  }
 
   [[noreturn]] void run() try {
     while (true) {
@@ -90,13 +94,14 @@ class StreamReceiver {
   void take(const incoming::Keepalive& keepalive) {
     owes_reply_ = owes_reply_ || keepalive.wants_reply;
     if (open_commit_) return;
-    tail_.pass(position_);
+    pass(position_);
     passed_ = std::max(passed_, position_);
   }
 
   void take(const incoming::Begin& begin) {
     require_order(!open_commit_);
     repeats_ = tail_.is_repeated(begin);
+    for (auto& [end, tail] : tails_of_copies_) (void)tail.is_repeated(begin);
     require_order(repeats_ || begin.commit >= stored_.position);
     open_commit_ = begin.commit;
     stored_.tail.start = begin.commit;
@@ -112,7 +117,7 @@ class StreamReceiver {
 
   void take(const incoming::Commit& commit) {
     require_order(open_commit_ && commit.end > *open_commit_);
-    tail_.pass(commit.end);
+    pass(commit.end);
     if (repeats_) return open_commit_.reset();
     store(commit.end);
     if (skips()) {
@@ -123,6 +128,11 @@ class StreamReceiver {
     open_commit_.reset();
     last_commit_time_ = commit.time;
     applied_at_ = stored_at_;
+  }
+
+  void pass(Lsn position) {
+    tail_.pass(position);
+    for (auto& [end, tail] : tails_of_copies_) tail.pass(position);
   }
 
   void store(Lsn position) {
@@ -179,6 +189,7 @@ class StreamReceiver {
   PublisherLink& link_;
   RowApplier rows_;
   TailCheck tail_;
+  std::map<Lsn, TailCheck> tails_of_copies_;
   Bytes bytes_;
   std::vector<incoming::Message> batch_;
 

@@ -1,6 +1,5 @@
 #include "changes/subscriber/subscription_worker.h"
 
-#include "base/checksum.h"
 #include "base/logging.h"
 #include "changes/subscriber/first_copy.h"
 #include "changes/subscriber/publisher_catalog.h"
@@ -54,28 +53,6 @@ Lsn require_no_gap(const Assignment& assignment, const std::stop_token& stop, Ls
       .with_hint(std::string(kCopyAnew));
 }
 
-std::string options_of_stream(const sql::Subscription& subscription, int major_version) {
-  std::string names;
-  // Replication commands know no backslashes.
-  for (const char letter : quoted_list(subscription.publications))
-    names.append(letter == '\'' ? 2 : 1, letter);
-  if (subscription.origin == "none" && major_version < 16)
-    throw sql::unsupported("origin = none before PostgreSQL 16");
-  return fmt::format("publication_names '{}'{}", names,
-                     subscription.origin == "none" ? ", origin 'none'" : "");
-}
-
-void start_stream(PublisherLink& link, const sql::Subscription& subscription,
-                  sql::PublisherPosition& stored) {
-  const std::string options = options_of_stream(subscription, link.major_version());
-  const std::uint32_t checksum = crc32c(options) | 1;
-  // Other options choose other commits. A shard that gives up commits gives up their slots.
-  if (stored.tail.options != checksum || link.is_tideline()) stored.tail = {checksum, stored.position};
-  link.start_copy(fmt::format("START_REPLICATION SLOT \"{}\" LOGICAL {} (proto_version '1', {}{})",
-                              subscription.slot, stored.tail.start, options,
-                              subscription.binary && link.major_version() >= 14 ? ", binary 'true'" : ""));
-}
-
 [[noreturn]] void copy_and_apply(const Assignment& assignment, const std::stop_token& stop) {
   const sql::Subscription& subscription = assignment.subscription;
   LocalSession session(assignment, stop);
@@ -99,9 +76,9 @@ void start_stream(PublisherLink& link, const sql::Subscription& subscription,
     shown.failed_before = std::min(shown.failed_before, present.position);
     if (shown.error && shown.error->sqlstate == kConnectionFailure) shown.error.reset();
   });
-  copy_new_tables(assignment, session, stored.system_id);
+  copy_new_tables(assignment, session, stored);
   stored.timeline = present.timeline;
-  start_stream(link, subscription, stored);
+  start_stream(link, subscription, stored.position, stored.tail);
   // Only now can nobody else move the slot.
   const Lsn slot_position = require_no_gap(assignment, session.ended(), stored.position);
   receive_stream(assignment, session, link, stored, slot_position);

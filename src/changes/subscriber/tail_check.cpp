@@ -1,5 +1,10 @@
 #include "changes/subscriber/tail_check.h"
 
+#include "base/checksum.h"
+#include "changes/message.h"
+#include "changes/subscriber/publisher_catalog.h"
+#include "sql/types/text.h"
+
 namespace tideline::changes {
 namespace {
 
@@ -9,11 +14,70 @@ sql::SqlError other_log(std::string_view difference, Lsn position) {
       .with_hint(std::string(kCopyAnew));
 }
 
+std::string options_of_stream(const sql::Subscription& subscription, int major_version) {
+  std::string names;
+  // Replication commands know no backslashes.
+  for (const char letter : quoted_list(subscription.publications))
+    names.append(letter == '\'' ? 2 : 1, letter);
+  if (subscription.origin == "none" && major_version < 16)
+    throw sql::unsupported("origin = none before PostgreSQL 16");
+  return fmt::format("publication_names '{}'{}", names,
+                     subscription.origin == "none" ? ", origin 'none'" : "");
+}
+
+sql::StreamTail skim_stream(PublisherLink link, const sql::Subscription& subscription, Lsn from, Lsn to) {
+  sql::StreamTail tail;
+  start_stream(link, subscription, from, tail);
+  Instant heard_at = now();
+  for (Instant asked_at = now(); now() < heard_at + kLongestSilence;) {
+    if (now() > asked_at + 100ms) {
+      Bytes question;
+      constexpr std::uint64_t kNone = 0;
+      put_fields(question, 'r', kNone, kNone, kNone, kNone, char{1});
+      link.send(question);
+      asked_at = now();
+    }
+    const std::optional<ByteView> bytes = link.receive(1s);
+    if (!bytes) break;
+    if (bytes->empty()) continue;
+    heard_at = now();
+    const incoming::Message message = incoming::parse(*bytes);
+    if (std::holds_alternative<incoming::Keepalive>(message.content) && message.position >= to) return tail;
+    if (const auto* begin = std::get_if<incoming::Begin>(&message.content)) {
+      if (begin->commit >= to) return tail;
+      tail = {tail.options, begin->commit, begin->time};
+    }
+  }
+  throw sql::SqlError(kConnectionFailure, "the publisher's stream has ended, or fallen silent");
+}
+
 }  // namespace
+
+void start_stream(PublisherLink& link, const sql::Subscription& subscription, Lsn position,
+                  sql::StreamTail& tail) {
+  const std::string options = options_of_stream(subscription, link.major_version());
+  const std::uint32_t checksum = crc32c(options) | 1;
+  // Other options choose other commits. A shard that gives up commits gives up their slots.
+  if (tail.options != checksum || link.is_tideline()) tail = {checksum, position};
+  link.start_copy(fmt::format("START_REPLICATION SLOT \"{}\" LOGICAL {} (proto_version '1', {}{})",
+                              subscription.slot, tail.start, options,
+                              subscription.binary && link.major_version() >= 14 ? ", binary 'true'" : ""));
+}
+
+sql::StreamTail read_tail(const Assignment& assignment, Lsn from, Lsn to, const std::stop_token& stop) {
+  PublisherLink stream = assignment.connect(PublisherLink::Kind::kReplication, stop);
+  const std::string holds_slot = "SELECT FROM pg_replication_slots WHERE active_pid = " +
+                                 sql::quote_literal(stream.query_row("SELECT pg_backend_pid()", 1)[0]);
+  const sql::StreamTail tail = skim_stream(std::move(stream), assignment.subscription, from, to);
+  PublisherLink link = assignment.connect(PublisherLink::Kind::kPlain, stop);
+  while (!link.query(holds_slot).empty() && sleep_for(10ms, stop)) {
+  }
+  return tail;
+}
 
 bool TailCheck::is_repeated(const incoming::Begin& begin) {
   pass(begin.commit);
-  if (begin.commit >= end_) return false;
+  if (begin.commit < tail_.start || begin.commit >= end_) return false;
   if (!std::exchange(awaits_commit_, false) || begin.commit != tail_.start || begin.time != tail_.commit_time)
     throw other_log("it has another commit", begin.commit);
   return true;

@@ -2,14 +2,23 @@
 // So a stream begins at the last commit that is here, which must come again, and no other that is not here.
 #pragma once
 
+#include "changes/subscriber/assignment.h"
 #include "changes/subscriber/incoming.h"
-#include "sql/catalog/subscriptions.h"
 
 namespace tideline::changes {
 
 // The evidence may go as the publisher writes more, so this one disables the subscription.
 inline constexpr sql::SqlState kPublisherWentBack = "55T01";
+inline constexpr Duration kLongestSilence = 60s;
 inline constexpr std::string_view kCopyAnew = "Drop the subscription, empty its tables, and create it again.";
+
+// Starts the slot's stream at `tail`. That is first begun anew at `position`, unless it can be checked.
+void start_stream(PublisherLink& link, const sql::Subscription& subscription, Lsn position,
+                  sql::StreamTail& tail);
+
+// For a copy, which is ahead of the stream. Confirms nothing, and leaves the slot free.
+[[nodiscard]] sql::StreamTail read_tail(const Assignment& assignment, Lsn from, Lsn to,
+                                        const std::stop_token& stop);
 
 // Throws kPublisherWentBack.
 class TailCheck {
