@@ -7,7 +7,7 @@
 **Cause.** The past's names were used on today's tables.
 
 **Fix.** `TableMatch` follows a table by OID, and its columns by number and type. Where the old rows may not fit, they are stored, the difference is printed, the statements are only comments, and the exit code is 1.
-A conversion that keeps the type looks like a `TRUNCATE` in the catalog. Surviving rows then make the `INSERT` fail, but with none it stays a known issue. Telling them apart needs a new field in each column's record, or a search of the log.
+A conversion that keeps the type has [an entry of its own](salvage-put-old-units-back.md).
 
 **Test.** `tests/cluster/test_salvage_model.py` and `tests/cluster/test_salvage_doubts.py`.
 

@@ -140,6 +140,12 @@ class LostRows {
     for (auto& [table, place] : places_) {
       if (!place.searched) continue;
       TRY(drop_settled_doubts(place));
+      TRY(suspect_changed_keys(place));
+      for (const std::string& name : unfollowed_[&place]) {
+        if (place.lost.rows + place.back.rows == 0) break;
+        found_.doubts.insert(name +
+                             " may have lost rows or links too, by a foreign key on columns that are new.");
+      }
       for (const TableShape::ForeignKey& key : place.table.then.links) TRY(place_of(key.parent));
       if (TRY(TableMatch::read(past_, present_, table, search_.same_history)) != place.table)
         return fail(ErrorCode::kConflict, "{} was altered meanwhile; try again", place.table.then.name);
@@ -177,11 +183,90 @@ class LostRows {
       if (shape->key.empty() || shape->find(&TableShape::Column::name, "tideline_version") != nullptr)
         return false;
     }
-    TRY(present_.run("SAVEPOINT probe"));
-    const bool shown =
-        present_.run("SELECT t.tideline_version FROM " + table.target().name + " t LIMIT 0").has_value();
-    TRY(present_.run("ROLLBACK TO probe; RELEASE probe"));
-    return shown;
+    return understands(present_, "SELECT t.tideline_version FROM " + table.target().name + " t LIMIT 0");
+  }
+
+  // Those of that moment, and those added since, as the mistake may have followed them.
+  Result<const std::vector<TableShape::ForeignKey>*> referrers_of(const FoundRows& parent) {
+    const auto [known, is_new] = referrers_.try_emplace(&parent, parent.table.then.referrers);
+    std::vector<TableShape::ForeignKey>& keys = known->second;
+    if (!is_new || !parent.table.now) return &keys;
+    for (const TableShape::ForeignKey& today : parent.table.target().referrers) {
+      const bool is_old_table = TRY(has_table(past_, today.table));
+      std::optional<TableShape::ForeignKey> key;
+      if (is_old_table) key = TRY(place_of(today.table))->table.in_old_names(today, parent.table);
+      const auto same_link = [&](const TableShape::ForeignKey& old) {
+        return key && std::tie(old.table, old.columns, old.referred) ==
+                          std::tie(key->table, key->columns, key->referred);
+      };
+      if (key && std::ranges::none_of(keys, same_link)) keys.push_back(*key);
+      if (!key) TRY(note_unfollowed(parent, today.table));
+    }
+    return &keys;
+  }
+
+  // A cascade may also pass through tables that are new.
+  Result<> note_unfollowed(const FoundRows& parent, const std::string& child) {
+    TextRow reached{child};
+    for (std::size_t next = 0; next < reached.size(); ++next) {
+      const TableShape table = TRY(TableShape::read(present_, reached[next]));
+      if (TRY(has_table(past_, table.oid))) {
+        unfollowed_[&parent].insert(table.name);
+        continue;
+      }
+      for (const TableShape::ForeignKey& key : table.referrers) {
+        if (std::ranges::count(reached, key.table) == 0) reached.push_back(key.table);
+      }
+    }
+    return {};
+  }
+
+  // Only a node that holds the past sees that a row was given another key. Elsewhere any new key may be one.
+  Result<> suspect_changed_keys(const FoundRows& place) {
+    const TableMatch& table = place.table;
+    const TextRow key = table.comparable(table.then.key);
+    if (!have_gone_keys_.contains(&place) || place.lost.rows == 0 || key.empty() ||
+        (search_.past_is_held && versioned_.contains(&place)))
+      return {};
+    const std::string& lost = place.lost.stored_in;
+    const std::string& target = table.target().name;
+    if (!TRY(may_have_new_key(place, "true"))) return {};
+    found_.doubts.insert(
+        fmt::format("If an UPDATE has changed primary keys of {} since, delete those rows from {}. Others "
+                    "cannot be told from them.",
+                    target, lost));
+    TextRow old_names;
+    TextRow names;
+    for (const auto& [old_name, name] : table.names) {
+      if (std::ranges::count(key, name) > 0) continue;
+      old_names.push_back(old_name);
+      names.push_back(name);
+    }
+    if (names.empty() || !search_.condition.empty()) return {};
+    if (TRY(may_have_new_key(
+            place, fmt::format("{} IN (SELECT {} FROM {} t)", digest_of(names), digest_of(old_names), lost))))
+      found_.differences.insert(fmt::format("Rows of {} are in {} under new keys.", lost, target));
+    return {};
+  }
+
+  // Among today's rows `t` with this condition. A narrow search must not fetch the whole table to deny it.
+  Result<bool> may_have_new_key(const FoundRows& place, const std::string& condition) {
+    constexpr int kMostNarrowRounds = 20;
+    const TableMatch& table = place.table;
+    const TextRow key = table.comparable(table.then.key);
+    TRY(present_.run(fmt::format("DECLARE keys CURSOR FOR SELECT {} FROM {} t WHERE {} ORDER BY t.{} DESC",
+                                 comma_list(key, "t."), table.target().name, condition,
+                                 fmt::join(key, " DESC, t."))));
+    bool found = false;
+    for (int round = 0; !found; ++round) {
+      const TextRows keys = TRY(present_.run(fmt::format("FETCH {} FROM keys", kKeysAtOnce)));
+      if (keys.empty()) break;
+      const auto known = TRY(in_past(place).look_up(keys, "1"));
+      found = std::ranges::count(std::views::values(known), "") > 0 ||
+              (round == kMostNarrowRounds && !search_.condition.empty());
+    }
+    TRY(present_.run("CLOSE keys"));
+    return found;
   }
 
   // TRUNCATE, even of one partition, cascades to whole tables, and so also to rows that referred to nothing.
@@ -189,7 +274,7 @@ class LostRows {
     if (first.table.files_gone() == 0) return {};
     std::vector<FoundRows*> emptied{&first};
     for (std::size_t next = 0; next < emptied.size(); ++next) {
-      for (const TableShape::ForeignKey& key : emptied[next]->table.then.referrers) {
+      for (const TableShape::ForeignKey& key : *TRY(referrers_of(*emptied[next]))) {
         FoundRows* const place = TRY(place_of(key.table));
         const TableMatch& table = place->table;
         if (table.files_gone() + table.detached.size() < table.then.files.size() ||
@@ -276,6 +361,7 @@ class LostRows {
   Result<> sort_out(FoundRows& place, ByFate by_fate, const std::optional<Link>& link, bool in_doubt) {
     const bool clears = link && !link->key->cleared.empty();
     if (link && !in_doubt) TRY(check_cleared_key(place, *link->key, by_fate[Fate::kGone]));
+    if (!by_fate[Fate::kGone].empty()) have_gone_keys_.insert(&place);
     TextRows lost = by_fate[Fate::kReplaced];
     append(lost, by_fate[Fate::kInAnotherFile]);
     TextRows doubtful = by_fate[Fate::kMoved];
@@ -406,7 +492,8 @@ class LostRows {
 
   // Today's name of the column's old type, or text if that is gone or reads its values otherwise.
   Result<std::string> type_to_store(const TableMatch& table, const TableShape::Column& column) {
-    if (!column.labels.empty() && table.converted.contains(column.name)) return "text";
+    if (!(column.labels.empty() && column.fields.empty()) && table.converted.contains(column.name))
+      return "text";
     return TRY(present_.run(fmt::format(
         R"(SELECT coalesce((SELECT format_type(oid, {0}) FROM pg_type WHERE oid = {1} AND {2}),
                            CASE WHEN to_regtype({3}) IS NULL THEN 'text' ELSE {3} END))",
@@ -429,7 +516,7 @@ class LostRows {
   // `deleted` calls the parent's rows `p`.
   Result<> suspect_referrers(const FoundRows& parent, const std::string& deleted, bool in_doubt) {
     const auto first_new = std::ssize(pending_);
-    for (const TableShape::ForeignKey& key : parent.table.then.referrers) {
+    for (const TableShape::ForeignKey& key : *TRY(referrers_of(parent))) {
       FoundRows& place = *TRY(place_of(key.table));
       const TableShape& table = place.table.then;
       const std::string from = fmt::format("{} JOIN {} t ON ({}) = ({})", deleted, table.name,
@@ -451,6 +538,9 @@ class LostRows {
   const LossSearch& search_;
   Findings places_;
   std::set<const FoundRows*> versioned_;
+  std::set<const FoundRows*> have_gone_keys_;
+  std::map<const FoundRows*, std::vector<TableShape::ForeignKey>> referrers_;
+  std::map<const FoundRows*, std::set<std::string>> unfollowed_;  // The old tables that new keys lead to.
   std::map<const FoundRows*, std::set<TextRow>>
       alike_;  // Those that a link has led to, as links may form a ring.
   std::map<const SalvagedTable*, KeyedTable> stores_;

@@ -19,6 +19,12 @@ bool is_integer(const Column& column) {
   return column.type == "smallint" || column.type == "integer" || column.type == "bigint";
 }
 
+bool was_converted(const Column& old, const Column& column) {
+  return std::ranges::any_of(old.conversions, [&](const auto& then) {
+    return column.conversions.contains(then.first) && column.conversions.at(then.first) != then.second;
+  });
+}
+
 void match_columns(TableMatch& match, bool by_number) {
   const TableShape& now = match.target();
   const auto differ = [&](const Column& column, const std::string& how) {
@@ -47,6 +53,11 @@ void match_columns(TableMatch& match, bool by_number) {
     } else if (column->type_oid == old.type_oid && !std::ranges::includes(column->labels, old.labels)) {
       differ(*column, "has a type whose labels were renamed");
       match.converted.insert(old.name);
+    } else if (column->type_oid == old.type_oid && column->fields != old.fields) {
+      differ(*column, "has a type whose fields have changed");
+      match.converted.insert(old.name);
+    } else if (was_converted(old, *column)) {
+      differ(*column, "has had its values converted");
     }
   }
   for (const Column& column : now.columns) {
@@ -55,7 +66,22 @@ void match_columns(TableMatch& match, bool by_number) {
   }
 }
 
+// Empty unless each has one.
+TextRow old_names_of(const TableMatch& table, const TextRow& columns) {
+  TextRow old_names;
+  for (const std::string& column : columns) {
+    const auto found = std::ranges::find(table.names, column, [](const auto& each) { return each.second; });
+    if (found == table.names.end()) return {};
+    old_names.push_back(found->first);
+  }
+  return old_names;
+}
+
 }  // namespace
+
+Result<bool> has_table(SqlConnection& session, const std::string& oid) {
+  return !TRY(find_table(session, oid)).empty();
+}
 
 Result<TableMatch> TableMatch::read(SqlConnection& past, SqlConnection& present, const std::string& oid,
                                     bool same_history) {
@@ -97,6 +123,17 @@ TextRow TableMatch::comparable(const TextRow& columns) const {
     today.push_back(names.at(column));
   }
   return today;
+}
+
+std::optional<TableShape::ForeignKey> TableMatch::in_old_names(const TableShape::ForeignKey& today,
+                                                               const TableMatch& parent) const {
+  TableShape::ForeignKey key{then.oid, parent.then.oid, old_names_of(*this, today.columns),
+                             old_names_of(parent, today.referred)};
+  if (target().oid != today.table || comparable(key.columns).empty() ||
+      parent.comparable(key.referred).empty())
+    return std::nullopt;
+  for (const auto& [column, value] : today.cleared) key.cleared[old_names_of(*this, {column})[0]] = value;
+  return key;
 }
 
 std::size_t TableMatch::files_gone() const {

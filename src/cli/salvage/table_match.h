@@ -7,6 +7,8 @@
 
 namespace tideline::cli {
 
+[[nodiscard]] Result<bool> has_table(SqlConnection& session, const std::string& oid);
+
 struct TableMatch {
   // Unless `same_history`, the past may lie in a history that was given up, whose numbers were given anew.
   static Result<TableMatch> read(SqlConnection& past, SqlConnection& present, const std::string& oid,
@@ -16,6 +18,9 @@ struct TableMatch {
   [[nodiscard]] const TableShape& target() const { return now ? *now : then; }
   // Today's names of these columns. Empty unless each is left, with values that compare with its old ones.
   [[nodiscard]] TextRow comparable(const TextRow& columns) const;
+  // One of today's foreign keys to `parent`. Nothing unless all its columns had their values then.
+  [[nodiscard]] std::optional<TableShape::ForeignKey> in_old_names(const TableShape::ForeignKey& today,
+                                                                   const TableMatch& parent) const;
   // Of its files, those that a TRUNCATE, a DROP or a rewrite has ended.
   [[nodiscard]] std::size_t files_gone() const;
   bool operator==(const TableMatch&) const = default;

@@ -15,31 +15,58 @@ Result<TextRow> first_column(SqlConnection& session, const std::string& query) {
   return values;
 }
 
+// Adds what decides how the text of the type's values is read.
+Result<> read_inside_of(SqlConnection& session, const std::string& type, TableShape::Column& column) {
+  constexpr std::uint64_t kFirstUsersOid = 16384;
+  if (std::stoull(type) < kFirstUsersOid) return {};
+  for (const TextRow& row : TRY(session.run("SELECT oid, enumlabel FROM pg_enum WHERE enumtypid = " + type)))
+    column.labels.insert(row[0] + ' ' + row[1]);
+  const TextRows parts = TRY(session.run(
+      R"(SELECT coalesce(atttypid, nullif(typbasetype, 0), typelem), attnum FROM pg_type y
+         LEFT JOIN pg_attribute ON attrelid = typrelid AND attnum > 0 AND NOT attisdropped WHERE y.oid = )" +
+      type));
+  for (const TextRow& part : parts) {
+    if (!part[1].empty()) column.fields.insert(fmt::format("{} {} {}", type, part[1], part[0]));
+    TRY(read_inside_of(session, part[0], column));
+  }
+  return {};
+}
+
 Result<std::vector<TableShape::Column>> read_columns(SqlConnection& session, const std::string& oid) {
   std::vector<TableShape::Column> columns;
   const TextRows rows = TRY(session.run(fmt::format(
       R"(SELECT quote_ident(attname), attnum, format_type(atttypid, atttypmod), atttypid, atttypmod, {},
-           attgenerated, (attnotnull OR typnotnull) AND attidentity = '', typelem, typbasetype
+           attgenerated, (attnotnull OR typnotnull) AND attidentity = ''
          FROM pg_attribute a JOIN pg_type y ON y.oid = atttypid
          WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped ORDER BY attnum)",
       kDefault, oid)));
-  const TextRows labels = TRY(session.run("SELECT enumtypid, oid, enumlabel FROM pg_enum"));
   for (const TextRow& row : rows) {
-    columns.push_back({row[0],
-                       row[1],
-                       row[2],
-                       row[3],
-                       row[4],
-                       row[5],
-                       {},
-                       !row[6].empty(),
-                       row[7] == "t" && row[5] == "NULL"});
-    for (const TextRow& label : labels) {
-      if (label[0] == row[3] || label[0] == row[8] || label[0] == row[9])
-        columns.back().labels.insert(label[1] + ' ' + label[2]);
-    }
+    columns.push_back({.name = row[0],
+                       .number = row[1],
+                       .type = row[2],
+                       .type_oid = row[3],
+                       .modifier = row[4],
+                       .default_value = row[5],
+                       .generated = !row[6].empty(),
+                       .needs_value = row[7] == "t" && row[5] == "NULL"});
+    TRY(read_inside_of(session, row[3], columns.back()));
   }
   return columns;
+}
+
+// A primary of 0.5.0 does not count them.
+Result<> read_conversions(SqlConnection& session, const TextRow& tables,
+                          std::vector<TableShape::Column>& columns) {
+  if (!TRY(understands(session, "SELECT tideline_conversions(0, 1::int2)"))) return {};
+  const TextRows rows = TRY(session.run(fmt::format(
+      R"(SELECT quote_ident(attname), attrelid, tideline_conversions(attrelid, attnum) FROM pg_attribute
+         WHERE attrelid IN ({}) AND attnum > 0 AND NOT attisdropped)",
+      comma_list(tables))));
+  for (const TextRow& row : rows) {
+    const auto column = std::ranges::find(columns, row[0], &TableShape::Column::name);
+    if (column != columns.end()) column->conversions[row[1]] = std::stoull(row[2]);
+  }
+  return {};
 }
 
 // Those whose `end`, a column of pg_constraint, is one of these tables.
@@ -80,6 +107,13 @@ Result<TextRow> kin_of(SqlConnection& session, const std::string& oid, std::stri
 
 }  // namespace
 
+Result<bool> understands(SqlConnection& session, const std::string& query) {
+  TRY(session.run("SAVEPOINT probe"));
+  const Result<TextRows> answer = session.run(query);
+  TRY(session.run("ROLLBACK TO probe; RELEASE probe"));
+  return answer.has_value();
+}
+
 std::string comma_list(const TextRow& names, std::string_view prefix) {
   std::string list;
   for (const std::string& name : names) list += fmt::format("{}{}{}", list.empty() ? "" : ", ", prefix, name);
@@ -109,6 +143,7 @@ Result<TableShape> TableShape::read(SqlConnection& session, const std::string& o
   for (const TextRow& row : TRY(session.run(fmt::format(
            "SELECT oid, relfilenode FROM pg_class WHERE relkind = 'r' AND oid IN ({})", comma_list(family)))))
     table.files[row[0]] = row[1];
+  TRY(read_conversions(session, family, table.columns));
   std::ranges::move(TRY(kin_of(session, oid, "inhparent", "inhrelid")), std::back_inserter(family));
   table.family = {family.begin(), family.end()};
   table.links = TRY(read_foreign_keys(session, "conrelid", family));

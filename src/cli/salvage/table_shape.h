@@ -15,8 +15,10 @@ struct TableShape {
     std::string type;
     std::string type_oid;
     std::string modifier;
-    std::string default_value;     // Its own or its domain's, or else NULL.
-    std::set<std::string> labels;  // Of an enum, each with its OID.
+    std::string default_value;                         // Its own or its domain's, or else NULL.
+    std::set<std::string> labels;                      // Of every enum inside its type, each with its OID.
+    std::set<std::string> fields;                      // Of every composite type inside it.
+    std::map<std::string, std::uint64_t> conversions;  // So far, by the OID of each table of the family.
     bool generated = false;
     bool needs_value = false;  // An INSERT cannot leave it out.
     bool operator==(const Column&) const = default;
@@ -46,6 +48,9 @@ struct TableShape {
   std::set<std::string> family;              // The OIDs of all that share rows with it, by partitioning.
   std::map<std::string, std::string> files;  // By the OID of each table that holds its rows.
 };
+
+// Whether the session knows all that the query names. Its transaction goes on either way.
+[[nodiscard]] Result<bool> understands(SqlConnection& session, const std::string& query);
 
 // Such as "t.a, t.b" for the prefix "t.".
 [[nodiscard]] std::string comma_list(const TextRow& names, std::string_view prefix = {});

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "sql/catalog/publications.h"
+#include "sql/catalog/table_history.h"
 #include "sql/catalog/triggers.h"
 #include "sql/ddl/namespaces.h"
 #include "sql/ddl/publications.h"
@@ -396,6 +397,7 @@ void TableEditor::change_type(std::uint16_t index, const PgQuery__ColumnDef& def
       keeps_value(*conversion, *sources_[index], only_in_key, zone == "UTC" || zone == "Etc/UTC");
   sources_[index] = keeps_values ? conversion : fold_constants(conversion, change_.runtime);
   rewrites_ = rewrites_ || !keeps_values;
+  if (!keeps_values) note_conversion(change_.runtime.transaction, table_, table_.number_of(index));
   if (column.not_null && !keeps_values) unverified_.not_null.insert(column.name);
   if (!keeps_values && !unverified_.of_domains.contains(column.name))
     add_domain_constraints(change_.catalog(), column.domain, column.name, unverified_);

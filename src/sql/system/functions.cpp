@@ -1,6 +1,7 @@
 // The functions with which clients describe what is in the catalog.
 #include <algorithm>
 
+#include "sql/catalog/table_history.h"
 #include "sql/exec/notifications.h"
 #include "sql/exec/runtime.h"
 #include "sql/expr/function.h"
@@ -195,6 +196,13 @@ std::unique_ptr<ValueSet> keyword_column(const Call& call) {
   return set_of_elements(values.finish(call.arena()));
 }
 
+// For `tideline salvage`, which must not put old units back. It takes a column's attrelid and attnum.
+Value conversions_of_column(const Call& call) {
+  txn::Transaction& transaction = call.environment().session().transaction;
+  return Value::integer(count_conversions(transaction, must(transaction.snapshot()), call.oid(0),
+                                          static_cast<std::uint16_t>(call.integer(1) - 1)));
+}
+
 }  // namespace
 
 void add_catalog_functions(FunctionTable& table) {
@@ -260,6 +268,7 @@ void add_catalog_functions(FunctionTable& table) {
   table.add_record("pg_options_to_table", {array_of(kText)}, Volatility::kStable,
                    {{.name = "option_name", .result = kText, .open = option_parts},
                     {.name = "option_value", .result = kText, .open = option_parts}});
+  table.add("tideline_conversions", {kOid, kInt2}, kInt8, conversions_of_column).changing();
   add_publication_functions(table);
   add_transaction_functions(table);
   add_notification_functions(table);

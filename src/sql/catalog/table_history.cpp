@@ -1,0 +1,81 @@
+#include "sql/catalog/table_history.h"
+
+#include "sql/catalog/record_codec.h"
+
+namespace tideline::sql {
+
+void fields(auto& io, Is<FormerTree> auto& x) { io(x.serial, x.key_layout); }
+
+namespace {
+
+constexpr std::size_t kMostFormerTrees = 100;
+
+struct TableHistory {
+  std::vector<FormerTree> trees;
+  std::map<std::uint16_t, std::uint32_t> conversions;
+};
+
+void fields(auto& io, Is<TableHistory> auto& x) {
+  io(x.trees, x.conversions);
+  io.optional();
+}
+
+TableHistory history_in(const txn::Row& row) {
+  TableHistory history;
+  decode_fields(row.value, history);
+  return history;
+}
+
+void edit_history(txn::Transaction& transaction, const Table& table, const auto& edit) {
+  if (table.persistence == Persistence::kTemporary) return;
+  transaction.leave_out_of_summaries(kTableHistoryTree);
+  const txn::Snapshot snapshot = must(transaction.latest_snapshot());
+  txn::Row row;
+  const bool exists = must(transaction.get(snapshot, kTableHistoryTree, bytes_of(table.oid), row));
+  TableHistory history = exists ? history_in(row) : TableHistory();
+  edit(history);
+  const Bytes value = encode_fields(history, RecordVersion::kExtended);
+  if (exists ? must(transaction.update(snapshot, kTableHistoryTree, row, value)) != txn::Outcome::kDone
+             : !must(transaction.insert(snapshot, kTableHistoryTree, bytes_of(table.oid), value)))
+    throw SqlError(sqlstate::kSerializationFailure, "the catalog was changed concurrently");
+}
+
+}  // namespace
+
+void note_former_tree(txn::Transaction& transaction, const Table& table, FormerTree tree) {
+  edit_history(transaction, table, [&](TableHistory& history) {
+    if (history.trees.size() >= kMostFormerTrees) history.trees.erase(history.trees.begin());
+    history.trees.push_back(std::move(tree));
+  });
+}
+
+void note_conversion(txn::Transaction& transaction, const Table& table, std::uint16_t column_number) {
+  edit_history(transaction, table, [&](TableHistory& history) { ++history.conversions[column_number]; });
+}
+
+void erase_history(txn::Transaction& transaction, const Table& table) {
+  if (table.persistence == Persistence::kTemporary) return;
+  transaction.leave_out_of_summaries(kTableHistoryTree);
+  must(transaction.erase_key(must(transaction.latest_snapshot()), kTableHistoryTree, bytes_of(table.oid)));
+}
+
+std::optional<std::pair<Oid, FormerTree>> find_former_tree(txn::Transaction& transaction,
+                                                           std::uint32_t serial) {
+  const txn::Snapshot snapshot = must(transaction.latest_snapshot());
+  txn::Cursor cursor = transaction.scan(snapshot, kTableHistoryTree);
+  while (const txn::Row* row = must(cursor.next())) {
+    for (FormerTree& tree : history_in(*row).trees) {
+      if (tree.serial == serial) return std::pair(Decoder(row->key).get<Oid>(), std::move(tree));
+    }
+  }
+  return std::nullopt;
+}
+
+std::uint32_t count_conversions(txn::Transaction& transaction, const txn::Snapshot& snapshot, Oid table,
+                                std::uint16_t column_number) {
+  txn::Row row;
+  if (!must(transaction.get(snapshot, kTableHistoryTree, bytes_of(table), row))) return 0;
+  return history_in(row).conversions[column_number];
+}
+
+}  // namespace tideline::sql

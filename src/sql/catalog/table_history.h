@@ -1,0 +1,29 @@
+// What a table has been through that its definition does not show. It is kept beside the table's record,
+// whose format earlier releases must read. Writers hold the table's lock alone.
+#pragma once
+
+#include "sql/catalog/schema.h"
+#include "txn/transaction.h"
+
+namespace tideline::sql {
+
+inline constexpr TreeId kTableHistoryTree = txn::catalog_tree(9);
+
+struct FormerTree {
+  std::uint32_t serial = 0;
+  Bytes key_layout;  // As in txn::Successor.
+};
+
+// Only a table's latest are kept.
+void note_former_tree(txn::Transaction& transaction, const Table& table, FormerTree tree);
+void note_conversion(txn::Transaction& transaction, const Table& table, std::uint16_t column_number);
+void erase_history(txn::Transaction& transaction, const Table& table);
+
+// With its table.
+[[nodiscard]] std::optional<std::pair<Oid, FormerTree>> find_former_tree(txn::Transaction& transaction,
+                                                                         std::uint32_t serial);
+// How often a change of type has computed the column's values anew.
+[[nodiscard]] std::uint32_t count_conversions(txn::Transaction& transaction, const txn::Snapshot& snapshot,
+                                              Oid table, std::uint16_t column_number);
+
+}  // namespace tideline::sql

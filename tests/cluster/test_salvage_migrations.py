@@ -1,0 +1,84 @@
+"""Salvage follows what a migration has done since the moment that it reads, or says that it cannot."""
+
+import json
+
+import pytest
+from harness import free_ports
+from test_salvage_doubts import start
+
+PAYMENTS = "CREATE TABLE t (id int PRIMARY KEY, amount int); INSERT INTO t VALUES (1, 5)"
+CARDS = f"""{PAYMENTS}; CREATE TABLE cards (id int PRIMARY KEY, account int);
+    INSERT INTO cards VALUES (7, 1), (8, NULL)"""
+
+
+def salvage_after(shard, schema, statements, *words):
+    """Runs the statements that salvage gives. Gives its reasons for not being sure."""
+    shard.sql("DROP SCHEMA IF EXISTS salvaged CASCADE; DROP TABLE IF EXISTS t, cards, wallets")
+    shard.sql(schema)
+    if words:
+        shard.run("backup", "create")
+    [(moment,)] = shard.sql("SELECT pg_current_wal_lsn()::text")
+    shard.sql(statements)
+    shard.await_archive()
+    done = shard.run("salvage", "t", "--to-lsn", moment, *words, "--json", check=False)
+    assert done.stdout, done.stderr
+    found = json.loads(done.stdout)
+    shard.sql("".join(table["put_back"] for table in found["tables"]))
+    reasons = " ".join(found["differences"] + found["doubts"])
+    assert done.returncode == bool(reasons)
+    return reasons
+
+
+def test_a_younger_foreign_key_is_followed(new_shard):
+    shard = start(new_shard)
+    link = "ALTER TABLE cards RENAME account TO owner; ALTER TABLE cards ADD FOREIGN KEY (owner) REFERENCES t"
+    for rest in (
+        "ON DELETE CASCADE; DELETE FROM t",
+        "ON DELETE SET NULL; DELETE FROM t",
+        "; TRUNCATE t CASCADE",
+    ):
+        assert not salvage_after(shard, CARDS, f"{link} {rest}")
+        assert shard.sql("TABLE cards ORDER BY 1") == [(7, 1), (8, None)]
+
+
+def test_a_foreign_key_on_a_younger_column_is_a_doubt(new_shard):
+    shard = start(new_shard)
+    wallets = """CREATE TABLE wallets (id int PRIMARY KEY REFERENCES t ON DELETE CASCADE);
+        INSERT INTO wallets VALUES (1)"""
+    assert not salvage_after(shard, CARDS, f"{wallets}; DELETE FROM t")
+    for parent in ("t", "wallets"):
+        link = f"ALTER TABLE cards ADD owner int DEFAULT 1 REFERENCES {parent} ON DELETE CASCADE"
+        assert "cards may have lost rows" in salvage_after(shard, CARDS, f"{wallets}; {link}; DELETE FROM t")
+
+
+def test_renamed_labels_are_noticed_inside_other_types(new_shard):
+    shard = start(new_shard)
+    shard.sql("""CREATE TYPE state AS ENUM ('paid', 'sent'); CREATE TYPE step AS (state state, day int);
+        CREATE DOMAIN states AS state[]""")
+    renames = (("paid", "spare"), ("sent", "paid"), ("spare", "sent"))
+    swap = ";".join(f"ALTER TYPE state RENAME VALUE '{old}' TO '{new}'" for old, new in renames)
+    for kind, value in (("step", "(paid,1)"), ("states", "{paid}")):
+        schema = f"CREATE TABLE t (id int PRIMARY KEY, v {kind}); INSERT INTO t VALUES (1, '{value}')"
+        assert "labels were renamed" in salvage_after(shard, schema, f"DELETE FROM t; {swap}")
+        assert shard.sql("SELECT v FROM salvaged.t") == [(value,)]
+
+
+@pytest.mark.parametrize("in_window", [False, True])
+def test_old_units_do_not_come_back(new_shard, tmp_path, in_window):
+    shard = start(new_shard) if in_window else new_shard().up(standbys=0)
+    words = [] if in_window else ["--work-dir", tmp_path, "--port", free_ports()]
+    convert = "ALTER TABLE t ALTER amount TYPE int USING amount * 100"
+    assert "values converted" in salvage_after(
+        shard, f"{PAYMENTS}; {convert}", f"DELETE FROM t; {convert}", *words
+    )
+    assert shard.sql("TABLE t") == []
+    if in_window:
+        assert not salvage_after(shard, f"{PAYMENTS}; {convert}", "TRUNCATE t")
+        assert shard.sql("TABLE t") == [(1, 500)]
+
+
+@pytest.mark.parametrize(("amount", "reason"), [(5, "under new keys"), (6, "changed primary keys")])
+def test_outside_the_window_a_new_key_may_be_a_lost_rows(lone_node, tmp_path, amount, reason):
+    words = ["--work-dir", tmp_path, "--port", free_ports()]
+    assert reason in salvage_after(lone_node, PAYMENTS, f"UPDATE t SET id = 2, amount = {amount}", *words)
+    assert amount == 6 or lone_node.sql("TABLE t") == [(2, 5)]
