@@ -1,5 +1,7 @@
 #include "changes/slot_keeper.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
 #include "pages/pages.h"
 
@@ -29,21 +31,85 @@ Result<std::unique_ptr<SlotKeeper>> SlotKeeper::open(txn::Database& database, Te
 
 SlotKeeper::SlotKeeper(txn::Database& database, Tenure tenure, const std::vector<Slot>& slots)
     : database_(database), tenure_(std::move(tenure)) {
-  for (const Slot& slot : slots) slots_[slot.name] = slot;
+  for (const Slot& slot : slots) {
+    slots_[slot.name] = slot;
+    if (!slot.temporary) first_names_.insert(slot.name);
+  }
   need_ = present_need();
-  if (slots.empty()) return;
+  if (slots.empty() && tenure_.lossy_timeline == 0) return;
   sweep();
   start_sweeping();
 }
 
 Result<Slot> SlotKeeper::answer(const SlotRequest& request, Instant deadline, const std::stop_token& stop) {
-  if (request.kind == Kind::kCreate) TRY(await_spared(deadline, stop));
-  MutexLock turn(turn_);
-  Result<Slot> outcome = decide(request);
-  turn.unlock();
+  const bool lasts = !request.slot.temporary;
+  const bool announces = request.kind == Kind::kCreate && lasts;
+  MutexLock lock(mutex_);
+  if (announces) announced_.insert(request.slot.name);
+  lock.unlock();
+  Result<Slot> outcome = take_turn(request, deadline, stop);
+  lock.lock();
+  if (announces) announced_.extract(request.slot.name);
+  lock.unlock();
   TRY(await_saved(deadline, stop));
   TRY(tenure_.confirm_role(deadline, stop));
+  // A name that lingers would only come back as lost.
+  if (request.kind == Kind::kDrop && outcome && !outcome->temporary)
+    await_new_pulse(std::min(deadline, now() + kSweepGap), stop);
   return outcome;
+}
+
+Result<Slot> SlotKeeper::take_turn(const SlotRequest& request, Instant deadline,
+                                   const std::stop_token& stop) {
+  if (request.kind == Kind::kCreate) {
+    if (!request.slot.temporary && !find(request.slot.name) && !await_new_pulse(deadline, stop))
+      return fail(ErrorCode::kTimeout, "the repository has not been told of the new slot");
+    TRY(await_spared(deadline, stop));
+  }
+  const MutexLock turn(turn_);
+  TRY(store_forgotten());
+  return decide(request);
+}
+
+bool SlotKeeper::await_new_pulse(Instant deadline, const std::stop_token& stop) {
+  MutexLock lock(mutex_);
+  if (!creating_) next_restart_ = std::max(next_restart_, database_.start_of_open_notes());
+  const std::uint64_t begun = pulses_begun_;
+  const std::stop_source hurry = hurry_pulse_;
+  lock.unlock();
+  hurry.request_stop();
+  while (last_stored_pulse_ <= begun) {
+    if (now() > deadline || !sleep_for(5ms, stop)) return false;
+  }
+  return true;
+}
+
+void SlotKeeper::begin_pulse(const std::set<std::string>& before_loss, std::stop_source hurry_next) {
+  const MutexLock lock(mutex_);
+  hurry_pulse_ = std::move(hurry_next);
+  if (++pulses_begun_ > 1) return;
+  std::ranges::set_difference(before_loss, first_names_, std::inserter(before_loss_, before_loss_.end()));
+  lacks_forgotten_ = !before_loss_.empty();
+}
+
+void SlotKeeper::note_spared(Lsn need) {
+  const MutexLock lock(mutex_);
+  spared_from_ = need;
+  last_stored_pulse_ = pulses_begun_;
+}
+
+std::set<std::string> SlotKeeper::lasting_names() const {
+  const MutexLock lock(mutex_);
+  std::set<std::string> names(announced_.begin(), announced_.end());
+  for (const auto& [name, slot] : slots_) {
+    if (!slot.temporary) names.insert(name);
+  }
+  return names;
+}
+
+std::set<std::string> SlotKeeper::names_before_loss() const {
+  const MutexLock lock(mutex_);
+  return before_loss_;
 }
 
 // A slot begins only afterwards, so no expiry that missed the news can take its log.
@@ -61,15 +127,33 @@ Result<> SlotKeeper::await_spared(Instant deadline, const std::stop_token& stop)
 
 Result<> SlotKeeper::keep_as_lost(const std::string& name) {
   const MutexLock turn(turn_);
+  TRY(store_as_lost(name));
+  const MutexLock lock(mutex_);
+  first_names_.insert(name);
+  return {};
+}
+
+// One that is there is judged by its own record.
+Result<> SlotKeeper::store_as_lost(const std::string& name) {
+  if (const std::optional<Slot> found = find(name); found && !found->temporary) return {};
   const Lsn start = database_.cache().log().history().entries().back().start;
-  Slot slot = find(name).value_or(Slot{.name = name,
-                                       .shard_id = tenure_.shard_id,
-                                       .timeline = tenure_.timeline,
-                                       .restart = start,
-                                       .confirmed = start});
-  slot.holder = {};
-  slot.loss = sql::SlotLoss::kHistoryChanged;
-  return store(slot);
+  return store({.name = name,
+                .shard_id = tenure_.shard_id,
+                .timeline = tenure_.timeline,
+                .restart = start,
+                .confirmed = start,
+                .loss = sql::SlotLoss::kHistoryChanged});
+}
+
+Result<> SlotKeeper::store_forgotten() {
+  MutexLock lock(mutex_);
+  if (!lacks_forgotten_) return {};
+  const std::set<std::string> names = before_loss_;
+  lock.unlock();
+  for (const std::string& name : names) TRY(store_as_lost(name));
+  lock.lock();
+  lacks_forgotten_ = false;
+  return {};
 }
 
 Result<Slot> SlotKeeper::decide(const SlotRequest& request) {
@@ -230,7 +314,9 @@ Result<> SlotKeeper::await_saved(Instant deadline, const std::stop_token& stop) 
   if (!database_.cache().log().saved().wait(commit, deadline, stop))
     return fail(ErrorCode::kTimeout, "no standby has saved the last change of a slot");
   lock.lock();
-  if (commit == last_commit_) need_ = present_need();
+  if (commit != last_commit_) return {};
+  need_ = present_need();
+  if (!lacks_forgotten_) before_loss_.clear();
   return {};
 }
 
@@ -261,6 +347,7 @@ void SlotKeeper::look_for_log(const std::stop_token& stop) {
 // What cannot be written now is found again by the next sweep.
 void SlotKeeper::sweep() {
   const MutexLock turn(turn_);
+  (void)store_forgotten();
   for (const Slot& stored : stored_slots()) {
     Slot slot = judged(stored);
     if (!is_held(slot, kAbandonedAfter)) slot.holder = {};

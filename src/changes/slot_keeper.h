@@ -60,8 +60,12 @@ class SlotKeeper {
   // The oldest log that a slot needs, here or after a failover, or that a later one will. Lsn::max() if there
   // has been neither a slot nor a published change in this tenure.
   [[nodiscard]] Lsn need();
-  // Expiry has been told of this need(). A slot is created only once that covers it.
-  void note_spared(Lsn need) { spared_from_ = need; }
+  // A pulse is about to take need() and the names below. The first brings the names from before a loss.
+  void begin_pulse(const std::set<std::string>& before_loss, std::stop_source hurry_next);
+  [[nodiscard]] std::set<std::string> lasting_names() const;  // With those that are being created.
+  [[nodiscard]] std::set<std::string> names_before_loss() const;
+  // That pulse is stored, with this need(). A slot is created only once one names it and covers it.
+  void note_spared(Lsn need);
 
  private:
   [[nodiscard]] Result<Slot> decide(const SlotRequest& request) REQUIRES(turn_);
@@ -79,6 +83,12 @@ class SlotKeeper {
   void sweep();
   void look_for_log(const std::stop_token& stop);
   [[nodiscard]] Result<> await_spared(Instant deadline, const std::stop_token& stop);
+  // Whether a pulse that begins after this call was stored in time.
+  bool await_new_pulse(Instant deadline, const std::stop_token& stop);
+  [[nodiscard]] Result<Slot> take_turn(const SlotRequest& request, Instant deadline,
+                                       const std::stop_token& stop);
+  [[nodiscard]] Result<> store_as_lost(const std::string& name) REQUIRES(turn_);
+  [[nodiscard]] Result<> store_forgotten() REQUIRES(turn_);
 
   txn::Database& database_;
   const Tenure tenure_;
@@ -94,10 +104,17 @@ class SlotKeeper {
   Lsn next_restart_ GUARDED_BY(mutex_);       // No later slot needs older log.
   bool creating_ GUARDED_BY(mutex_) = false;  // That stands still meanwhile.
   std::map<std::string, Lsn> idle_progress_ GUARDED_BY(mutex_);
+  std::multiset<std::string> announced_ GUARDED_BY(mutex_);  // Lasting slots that are being created.
+  std::set<std::string> first_names_ GUARDED_BY(mutex_);     // Those that the tenure began with.
+  std::set<std::string> before_loss_ GUARDED_BY(mutex_);
+  bool lacks_forgotten_ GUARDED_BY(mutex_) = false;  // Some of those may be missing from `slots_`.
+  std::uint64_t pulses_begun_ GUARDED_BY(mutex_) = 0;
+  std::stop_source hurry_pulse_ GUARDED_BY(mutex_);
+  std::atomic<std::uint64_t> last_stored_pulse_ = 0;
   std::atomic<Lsn> spared_from_ = Lsn::max();
   std::atomic<Lsn> gone_before_;  // Neither this node nor the repository has older log.
 
-  Task sweeper_;  // These two run once there is a slot.
+  Task sweeper_;  // These two run once there is a slot, or has been a loss.
   Task log_watcher_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "changes/change_decoder.h"
 #include "changes/message.h"
+#include "runtime/promise.h"
 #include "sql/catalog/publications.h"
 #include "sql/catalog/slot_tree.h"
 #include "sql/exec/runtime.h"
@@ -20,6 +21,12 @@ constexpr std::size_t kBytesBetweenLooks = 256 * kKiB;
 
 // Not an error: the client has ended the copy, perhaps in the middle of a transaction.
 struct CopyEnded : std::exception {};
+
+ByteView require_read(const Result<ByteView>& records, Lsn from) {
+  if (records) return *records;
+  throw SqlError(sql::sqlstate::kIoError, "could not read the log at {} for the replication slot: {}", from,
+                 records.error().message);
+}
 
 class StreamSender {
  public:
@@ -50,7 +57,7 @@ class StreamSender {
     const MessageSink sink = std::bind_front(&StreamSender::send_change, this);
     while (true) {
       attend();
-      const ByteView records = read_for_slot(log_, decoder_.position());
+      const ByteView records = read_log();
       if (!records.empty()) watch_publications();
       decoder_.feed(records, sink);
       pass_decoded_log();
@@ -67,6 +74,17 @@ class StreamSender {
   }
 
  private:
+  // The archive may stall, and confirmations must be heard meanwhile.
+  ByteView read_log() {
+    const Lsn from = decoder_.position();
+    if (from >= session_.services.database.cache().log().start()) return read_for_slot(log_, from);
+    const Promise<Result<ByteView>> records;
+    const Task reader = start_task(
+        "slot-archive", [&](const std::stop_token& /*stop*/) { records.keep(log_.read(from, Lsn::max())); });
+    while (!records.wait_until(now() + kListeningGap)) hear_all();
+    return require_read(records.get(), from);
+  }
+
   // As PostgreSQL, it warns of a publication that did not exist when rows were written. Nothing in the log
   // shows that, so it goes by the catalog, which is at least as new as the records.
   void watch_publications() {
@@ -219,10 +237,7 @@ class StreamSender {
 }  // namespace
 
 ByteView read_for_slot(SavedLog& log, Lsn from, Lsn limit) {
-  const Result<ByteView> records = log.read(from, limit);
-  if (records) return *records;
-  throw SqlError(sql::sqlstate::kIoError, "could not read the log at {} for the replication slot: {}", from,
-                 records.error().message);
+  return require_read(log.read(from, limit), from);
 }
 
 void send_stream(sql::Runtime& session, SlotLease& lease, SavedLog& log, const StartReplication& command) {

@@ -11,6 +11,7 @@
 #include "node/config/units.h"
 #include "node/parts/settings_keeper.h"
 #include "node/repository/origin_link.h"
+#include "node/roles/carried_numbers.h"
 #include "runtime/task.h"
 
 namespace tideline::cli {
@@ -158,6 +159,7 @@ Result<> restore(const RestoreFlags& flags) {
         learn_of_stop(flags.repo.shard, config, options))
       restored = carry_out(repository, plan, options, flags.into);
     TRY(restored);
+    if (!flags.demand.read_only) TRY(leave_slot_names(flags.into, plan.history, *repository));
     if (const Result<> passed = pass_on_schedule(config, flags.into); !passed)
       note("The backup schedule could not be read, so set it anew: " + passed.error().message);
     note(
@@ -331,8 +333,9 @@ Result<> restore_into(const Config& source, const TargetFlags& target, const Dem
   std::string text = describe(plan);
   text.pop_back();
   note(text);
-  if (demand.given()) return prepare_on_demand(repository, plan, source, demand, data_dir);
-  return carry_out(repository, plan, restore_options(source), data_dir);
+  TRY(demand.given() ? prepare_on_demand(repository, plan, source, demand, data_dir)
+                     : carry_out(repository, plan, restore_options(source), data_dir));
+  return demand.read_only ? Result<>() : leave_slot_names(data_dir, plan.history, *repository);
 }
 
 Result<> pass_on_schedule(const Config& source, const Path& data_dir) {

@@ -24,6 +24,16 @@ std::optional<Lsn> need_of_slots(Service& service) {
   return keeper != nullptr ? std::optional(keeper->need()) : std::nullopt;
 }
 
+std::optional<repo::SlotNames> names_of_slots(Service& service,
+                                              const std::function<void(changes::SlotKeeper&)>& first) {
+  const auto instance = service.replaying.borrow();
+  changes::SlotKeeper* keeper = instance ? instance->slots().keeper() : nullptr;
+  if (keeper == nullptr) return std::nullopt;
+  first(*keeper);
+  std::set<std::string> before_loss = keeper->names_before_loss();  // First, as they become present ones.
+  return repo::SlotNames{keeper->lasting_names(), std::move(before_loss)};
+}
+
 }  // namespace
 
 repo::Presence::Primary pulsing_primary(Storage& storage, Links& links, LogSender& sender,
@@ -49,6 +59,10 @@ repo::Presence::Primary pulsing_primary(Storage& storage, Links& links, LogSende
       .settle = [] {},  // Only the first repository may say so, since the second may be new.
       .place = FolderIdentity::of_path(links.config.data_dir).value_or(FolderIdentity())};
   primary.slots_need = [&service] { return need_of_slots(service); };
+  primary.last_loss = links.records.known()->last_loss();
+  primary.name_slots = [&service](const repo::SlotNames& /*last*/, const std::stop_source& /*hurry*/) {
+    return names_of_slots(service, [](changes::SlotKeeper& /*keeper*/) {});
+  };
   return primary;
 }
 
@@ -61,6 +75,10 @@ std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, R
   primary.seen_before = storage.released() != Lsn()
                             ? storage.released()
                             : link.tally_keeper().seen_at_least(storage.log().start());
+  primary.name_slots = [&service](const repo::SlotNames& last, const std::stop_source& hurry) {
+    return names_of_slots(service,
+                          [&](changes::SlotKeeper& keeper) { keeper.begin_pulse(last.before_loss, hurry); });
+  };
   primary.slots_are_spared = [&service](Lsn need) {
     const auto instance = service.replaying.borrow();
     if (changes::SlotKeeper* keeper = instance ? instance->slots().keeper() : nullptr)

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "log/data_folder.h"
+#include "repo/archive/pulse.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -12,14 +13,26 @@ namespace {
 constexpr Format kFormat{"TLGIVNUM", 2, 1};
 constexpr Format kFormatWithoutSlots{"TLGIVNUM", 1};
 
+Result<> leave(const Path& data_dir, Timeline timeline, const std::set<std::string>& slots,
+               const sql::GivenNumbers& numbers) {
+  Bytes names;
+  for (const std::string& name : slots) Encoder(names).put_sized(name);
+  Bytes payload;
+  Encoder(payload).put(timeline).put_sized(names).put_raw(numbers.encode());
+  return replace_file(data_dir / data_folder::kGivenNumbers, kFormat.seal(payload));
+}
+
 }  // namespace
 
 Result<> leave_given_numbers(const Path& data_dir, Timeline timeline, const GivenUp& given_up) {
-  Bytes names;
-  for (const std::string& name : given_up.slots.names()) Encoder(names).put_sized(name);
-  Bytes payload;
-  Encoder(payload).put(timeline).put_sized(names).put_raw(given_up.numbers.encode());
-  return replace_file(data_dir / data_folder::kGivenNumbers, kFormat.seal(payload));
+  return leave(data_dir, timeline, given_up.slots.names(), given_up.numbers);
+}
+
+Result<> leave_slot_names(const Path& data_dir, const History& restored, repo::Repository& repository) {
+  const repo::SlotNames names =
+      repo::inherited_slots(TRY(repo::read_pulses(repository, {})), UINT64_MAX, UINT64_MAX);
+  if (names.before_loss.empty()) return {};
+  return leave(data_dir, restored.entries().front().timeline, names.before_loss, {});
 }
 
 Result<> pass_given_numbers(const Path& data_dir, Log& log, txn::Database& database,

@@ -6,6 +6,7 @@
 #include "repo/archive/archive_index.h"
 #include "repo/archive/claim.h"
 #include "runtime/backoff.h"
+#include "runtime/either_stop.h"
 
 namespace tideline::repo {
 
@@ -56,13 +57,15 @@ void Presence::run(const std::stop_token& stop) {
   }
 }
 
-// A shard's first slot waits for the next pulse.
+// A new slot waits for the next pulse.
 void Presence::rest_until(Instant due, const std::stop_token& stop) const {
   constexpr Duration kLookGap = 2s;
-  while (due > now() + kLookGap && sleep_for(kLookGap, stop)) {
-    if (primary_.slots_need && primary_.slots_need().value_or(Lsn::max()) < pulse_.slots_need) return;
+  const EitherStop woken(stop, hurry_.get_token());
+  while (due > now() + kLookGap && sleep_for(kLookGap, woken.token())) {
+    const std::optional<Lsn> need = primary_.slots_need ? primary_.slots_need() : std::nullopt;
+    if (need && (*need < pulse_.slots_need || (*need != Lsn::max() && !knows_slots_))) return;
   }
-  sleep_for(due - now(), stop);
+  sleep_for(due - now(), woken.token());
 }
 
 Result<bool> Presence::beat(const std::stop_token& stop) {
@@ -74,6 +77,11 @@ Result<bool> Presence::beat(const std::stop_token& stop) {
   pulse_.members_need = primary_.members_need();
   pulse_.archived = primary_.archived ? primary_.archived() : Lsn();
   pulse_.rival = TRY(look_at_others(stop));
+  hurry_ = {};
+  if (auto names = primary_.name_slots ? primary_.name_slots(pulse_.slots, hurry_) : SlotNames()) {
+    pulse_.slots = *std::move(names);
+    knows_slots_ = true;
+  }
   if (primary_.slots_need) pulse_.slots_need = primary_.slots_need().value_or(pulse_.slots_need);
   if (!pulse_.admitted || pulse_.in_conflict()) pulse_.admitted = TRY(admits(*repository_, history, stop));
   // The original may be down, and so unable to speak for itself. Nor may a forced failover claim then.
@@ -96,7 +104,7 @@ Result<bool> Presence::beat(const std::stop_token& stop) {
   if (pulse_.admitted) TRY(clock_.store_steps(*repository_, stop));
   ++pulse_.count;
   TRY(store_pulse(*repository_, pulse_, stop));
-  if (primary_.slots_are_spared) primary_.slots_are_spared(pulse_.slots_need);
+  if (primary_.slots_are_spared && knows_slots_) primary_.slots_are_spared(pulse_.slots_need);
   // A copy that is refused must not take the word of an original that is only late.
   if (pulse_.admitted) {
     for (const Timeline timeline : silent_) TRY(remove_pulses(*repository_, timeline, stop));
@@ -158,6 +166,8 @@ Result<Timeline> Presence::look_at_others(const std::stop_token& stop) {
   silent_.clear();
   std::map<Timeline, Watched> watching;
   const std::vector<Pulse> pulses = TRY(read_pulses(*repository_, stop));
+  if (!knows_slots_ && pulse_.count == 0)
+    pulse_.slots = inherited_slots(pulses, pulse_.timeline().number, primary_.last_loss);
   // What held this look up, such as an outage of the repository, may have held up the others' pulses too.
   const Instant looked_at = now();
   watched_for_ += std::min(looked_at - std::exchange(last_look_, looked_at), primary_.interval);

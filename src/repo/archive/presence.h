@@ -35,6 +35,10 @@ class Presence {
     // Optional. Until it knows, what its predecessors said holds.
     std::function<std::optional<Lsn>()> slots_need;
     std::function<void(Lsn)> slots_are_spared;  // Optional. Hears that need once it is stored.
+    // Optional. Gives the names for a pulse, once it can, and takes those of the last. `hurry` asks for
+    // another.
+    std::function<std::optional<SlotNames>(const SlotNames& last, std::stop_source hurry)> name_slots;
+    std::uint64_t last_loss = 0;  // Saved log of older timelines may have been given up.
   };
 
   Presence(std::shared_ptr<Repository> repository, Primary primary);
@@ -73,6 +77,8 @@ class Presence {
   const std::shared_ptr<Repository> repository_;
   const Primary primary_;
   Pulse pulse_;
+  bool knows_slots_ = false;
+  std::stop_source hurry_;
   ClockWatch clock_;
   bool in_conflict_ = false;
   std::map<Timeline, Watched> watched_;

@@ -173,6 +173,10 @@ Bytes Pulse::encode() const {
   out.put_sized(history.encode()).put(count).put(interval).put(time).put(saved).put(members_need);
   out.put(static_cast<std::uint8_t>(admitted)).put(rival).put(archived).put(static_cast<std::uint8_t>(moved));
   out.put(place).put(slots_need);
+  for (const std::set<std::string>* names : {&slots.present, &slots.before_loss}) {
+    out.put_varint(names->size());
+    for (const std::string& name : *names) out.put_sized(name);
+  }
   return bytes;
 }
 
@@ -186,6 +190,10 @@ Result<Pulse> Pulse::decode(ByteView bytes) {
   if (in.ok() && !in.finished()) pulse.moved = in.get<std::uint8_t>() != 0;
   if (in.ok() && !in.finished()) pulse.place = in.get<FolderIdentity>();
   if (in.ok() && !in.finished()) pulse.slots_need = in.get<Lsn>();
+  for (std::set<std::string>* names : {&pulse.slots.present, &pulse.slots.before_loss}) {
+    if (!in.ok() || in.finished()) break;
+    for (auto left = in.get_varint(); left > 0 && in.ok(); --left) names->emplace(in.get_sized());
+  }
   if (!in.ok() || pulse.history.entries().empty()) return fail(ErrorCode::kCorrupt, "a pulse is malformed");
   return pulse;
 }
@@ -213,6 +221,16 @@ Result<> remove_pulses(Repository& repository, Timeline timeline, const std::sto
 
 Result<> sweep_pulses(Repository& repository, const std::stop_token& stop) {
   return TRY(PulseTree::open(repository, stop)).sweep();
+}
+
+SlotNames inherited_slots(const std::vector<Pulse>& pulses, std::uint64_t timeline, std::uint64_t last_loss) {
+  SlotNames names;
+  for (const Pulse& pulse : pulses) {
+    if (pulse.timeline().number >= timeline || !pulse.admitted) continue;
+    names = pulse.slots;
+    if (pulse.timeline().number < last_loss) names.before_loss.merge(names.present);
+  }
+  return names;
 }
 
 std::optional<std::string> conflict_among(const std::vector<Pulse>& pulses) {

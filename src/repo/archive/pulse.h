@@ -13,6 +13,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,12 @@
 #include "runtime/folder_identity.h"
 
 namespace tideline::repo {
+
+// Slots are rows, so a loss of log may take one's creation back. Their names here let it be shown as lost.
+struct SlotNames {
+  std::set<std::string> present;
+  std::set<std::string> before_loss;  // Until each that is missing has been saved as lost.
+};
 
 struct Pulse {
   History history;
@@ -36,6 +43,7 @@ struct Pulse {
   FolderIdentity
       place;  // FolderIdentity::of_path() of its data folder. Its inode is zero if that is unknown.
   Lsn slots_need = Lsn::max();  // The oldest log that a replication slot needs.
+  SlotNames slots;
 
   [[nodiscard]] Timeline timeline() const { return history.newest(); }
   [[nodiscard]] bool in_conflict() const { return !admitted || rival != Timeline(); }
@@ -59,6 +67,10 @@ struct LastPulses {
 
 // Removes the pulses that a primary without the right to delete has left behind.
 [[nodiscard]] Result<> sweep_pulses(Repository& repository, const std::stop_token& stop);
+
+// What the newest primary before that timeline has left for it.
+[[nodiscard]] SlotNames inherited_slots(const std::vector<Pulse>& pulses, std::uint64_t timeline,
+                                        std::uint64_t last_loss);
 
 // Names the histories and the remedy, if two shards use the repository.
 [[nodiscard]] std::optional<std::string> conflict_among(const std::vector<Pulse>& pulses);

@@ -1,0 +1,47 @@
+"""A slot whose creation is given up stays, as lost."""
+
+from harness import STEADY, eventually, free_ports
+from test_slots import PUBLISHED, assert_lost_and_replaceable, create_slot
+
+SLOTS = "SELECT slot_name, invalidation_reason FROM pg_replication_slots"
+
+
+def test_a_slot_outlasts_an_accepted_loss_of_its_creation(new_shard):
+    shard = new_shard().up(settings=[STEADY, "archive_interval=1h"])
+    shard.sql(PUBLISHED)
+    shard.await_replay()
+    shard.kill("n3")
+    shard.await_sync_set("n2")
+    create_slot(shard)
+    shard.kill("n2", "n1")
+    shard.run("cluster", "start", "n3")
+    shard.await_state("n3", "catching_up")
+    shard.run("failover", "--accept-data-loss")
+    for name in ("n1", "n2"):
+        shard.run("node", "remove", name, "--accept-one-copy")
+    shard.primary()
+    assert eventually("it shows", lambda: shard.sql(SLOTS)) == [("s", "history_changed")]
+    assert_lost_and_replaceable(shard)
+
+
+def test_a_restored_shard_has_the_younger_slots_as_lost(lone_node, new_shard):
+    lone_node.sql(PUBLISHED)
+    lone_node.run("backup", "create")
+    lone_node.run("restore-point", "good")
+    create_slot(lone_node)
+    restored = new_shard("restored")
+    restored.up("--from-repo", lone_node.dir / "repo", "--to-name", "good", standbys=0)
+    assert restored.sql(SLOTS) == [("s", "history_changed")]
+    assert_lost_and_replaceable(restored)
+
+
+def test_a_younger_slot_does_not_hinder_a_read_only_copy(lone_node, tmp_path):
+    lone_node.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+    lone_node.run("backup", "create")
+    lone_node.run("restore-point", "good")
+    create_slot(lone_node)
+    lone_node.sql("DELETE FROM t")
+    found = lone_node.json(
+        "salvage", "t", "--to-name", "good", "--work-dir", tmp_path, "--port", free_ports()
+    )
+    assert [table["rows"] for table in found["tables"]] == [1]
