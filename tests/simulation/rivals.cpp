@@ -103,14 +103,15 @@ void Rivals::fail_over_with_two_candidates() {
   std::vector<Host*> spares = standbys();
   std::erase_if(spares, [&](const Host* host) { return shard_.record().is_sync(host->config.name); });
   dice().pick(spares)->kill(kUntilBroughtBack);
-  // Each standby gives notice meanwhile, and claims in vain.
-  shard_.etcd.full = true;
+  // The first has given notice by then.
+  faults_.set_trap("election.before_claim", [this](Host& first) {
+    cut_apart(first.machine, shard_.etcd.machine, true_time() + kUntilBroughtBack);
+  });
   Host& primary = shard_.primary();
   count("failovers with several candidates");
   lose_with_a_member_of_etcd(primary);
-  pass(5s);
-  shard_.etcd.full = false;
   await_successor(primary, kRecoveryTime);
+  for (Host& host : shard_.hosts) cut_apart(host.machine, shard_.etcd.machine, true_time());
 }
 
 // Until the primary has left in etcd all that an election goes by.
