@@ -38,8 +38,41 @@ Unless a row says otherwise, a search has one claim, one change of the sync set,
 | 4 | One candidate, no restart, a declared loss | 3.4 |
 | 5 | One candidate, no restart | 16.0 |
 
+Those were searched before notices kept each giver, and before [the look for a lone rival](bugs/standbys-elected-behind-a-lone-primary.md). These were searched after, and lost nothing either:
+
+| Members | Other bounds | Millions of states |
+|---|---|--:|
+| 3 | One candidate, no restart, a declared loss, the primary removes both standbys | 3.2 |
+| 3 | One candidate, no restart, a fourth member that no standby hears of | 1.5 |
+| 4 | One candidate | 9.9 |
+| 4 | Two claims by either of two nodes, no restart, no change | 4.8 |
+| 4 | One candidate, no restart, a removal | 23.6 |
+| 3 | One address of etcd; two claims, by either of two nodes | 12.7 |
+| 3 | One address; a declared loss | 0.6 |
+| 3 | One address; one candidate, a fourth member is added | 5.1 |
+| 4 | One address; one candidate | 1.2 |
+
+So a shard with one address of etcd is safe without the notices of elections and seats, though its etcd goes back. It pays by waiting whenever there are two suspects.
+
+A removal together with an older disk does lose a write in the model. The removal's swap lands after etcd has gone back, and the removed node had the write's other copy.
+The rule counts a removed member as the one lost disk, as it must for `node remove` to end a wait, so that run has two. The model's repository always answers.
+
 The tests run smaller searches, and leave out each safeguard in turn. Leaving out the suspicion of removed members loses a write only after 3.4 million states, so they skip that one.
-The model has no zones, rollbacks, empty sync sets or older releases, and nothing happens within one round of questions. It has no etcd of which only a part ran on.
+The model has no zones, rollbacks, winners that start alone or older releases, and nothing happens within one round of questions. It has no etcd of which only a part ran on.
+
+## The simulation
+
+`tideline-simulate --rivals` runs real nodes under the rule. Two shards in three have an etcd of three members, and so give notices. Each fix was taken out in turn, for seeds 1 to 24, which the tests run:
+
+| Taken out | Seeds that failed | For example |
+|---|--:|---|
+| The primary's look for rivals, which [a late acknowledgement](bugs/a-late-answer-revived-a-primary.md) made 0.5.0 skip | 8 | Seed 17: "n1 has transfer 72 in the place of 74, which was acknowledged or shown" |
+| The look for a lone rival | 8 | Seed 4: "the primary has transfer 56 in the place of 52" |
+| Ending a wait for the repository when a far member answers | 2 | Seed 5: "no failover within 8 s" |
+| Excusing the notice of another process that answers | 4 | Seed 9: "no failover within 40 s" |
+
+The first was `RecordKeeper::check` returning at once; 0.5.0's watch was not put back. Most of its failures are stale reads of a primary, which clients notice before the loss.
+The last was not found at first. The act had etcd refuse claims for a while, but then the second candidate sees the first one's notice, and never gives its own.
 
 ## Wrong guesses
 
@@ -50,21 +83,37 @@ The model has no zones, rollbacks, empty sync sets or older releases, and nothin
 - **Any notice of a process is its own.** One of a later epoch hid a rival's. Only the one of the record in question is.
 - **Every shard can afford notices.** The torture run demands writes from two of five nodes while the repository is away, and got none. Both cannot be had: if two can change roles without a trace, the other three cannot elect
   while a member of etcd is down. With several members of etcd the second matters more, since that is the loss of a zone. With one outside member it cannot happen, so such a shard gives no notices.
-  The torture run has such an etcd, so only the tests with several machines exercise notices on real processes.
+  The torture run has such an etcd, so only the tests with several machines exercise those notices on real processes.
 
 ## What it costs
 
 An election has two more rounds of questions, one more read of etcd, and with four members or more one synced write on each. A change of the sync set has two more rounds. Each is followed by one more swap, which nobody waits for.
 The time was not measured, since the machine was crowded.
 
-These went on in 0.5.0, and now wait:
+## Waits that are forced
 
-- etcd has several members, fewer than three nodes run, the repository is away, and a shard of four or more must elect, or a node from outside the sync set must join it.
-- A member of etcd is down or has just restarted, and there are three suspects, or two without the repository.
-- [All nodes and etcd restart, and a member stays away.](bugs/a-left-out-region-took-writes.md)
+Each row has two runs, in which the nodes that answer have the same memory, disks and answers from etcd and the repository. In the first, going on is right. In the second it loses a saved write,
+which was not archived yet. The second differs only in how long those nodes were stalled or cut off, which is what 0.5.0 went by.
+
+| The nodes see | The other run |
+|---|---|
+| Both standbys of three are silent, and etcd has restarted. `node remove` is refused | They elected and saved a write. etcd restarted on a snapshot. A removal gives up one disk, but the write is on the other too |
+| The same, or three silent members of more, with only one member of etcd down | That member and a second stored the election. It returned on an older disk, outvoted the second together with a third that lagged, and stopped |
+| Three of five are silent, with the sync set, and etcd has restarted. The repository answers | They elected, and were their own three witnesses |
+| Both synchronous standbys of five are silent, etcd has restarted, and the repository is away | They elected, with the repository as their witness |
+| Both standbys of the other zone are silent, and an etcd of one address has restarted | One won alone, and removed the first zone, with the other as its witness. With several addresses the repository would show that, and the shard goes on |
+| All nodes and etcd have restarted, and one member is silent. The repository answers | That member [took over](bugs/a-left-out-region-took-writes.md) with `recover-etcd` and a repository of its own |
+| Two members are silent, and all the other machines have restarted | The two elected, with a third as their witness, which is back on an older disk |
+| A primary has one standby silent, and the other's machine has restarted with its etcd | They elected, and the one that is back has an older disk |
+| A primary without a sync set has restarted with its etcd, and a member is silent | That member joined the set and saved a write. The primary is back on an older disk |
+| The primary is silent, most of etcd has restarted, and the repository is away | It removed the standbys, or added a member, with the repository as its witness |
+
+Some of the second runs exist only because the manual lets a minority go on while etcd is sound. Majorities would end the fourth and fifth waits, and in return stop the last two of five nodes every time, and not only after a restart of etcd.
+
+One wait is a choice. With several members of etcd, two running nodes change roles only with the repository. If they could without, the other three could not elect while a member of etcd is down.
 
 ## What is left
 
-- A member that is added, or a last standby that is removed, while no standby answers leaves no trace on them. If etcd then forgets it, they can elect without the later writes.
-  Refusing the addition would only push an operator to the removal, which saves on one disk. Closing it needs the repository in every failover.
+- The members change while no standby answers, and etcd forgets it. If then the repository is away, and the primary answers from an older disk, or is declared lost, or most of etcd ran on, the standbys elect without the later writes.
+  For them that is the same run as a power cut, or the loss of one machine, during an outage of the repository. A wait would close it, but the manual promises that those go on.
 - While a member runs 0.5.0, that one still goes by its watch.
