@@ -1,9 +1,17 @@
 #include "txn/census.h"
 
 #include "tree/tree.h"
+#include "txn/reader.h"
 
 namespace tideline::txn {
 namespace {
+
+// A tree outlasts every snapshot that may still read it.
+Result<ReadNode> find_node(const Tree& tree, Target target, unsigned level) {
+  Result<ReadNode> found = tree.find<false>(target, 0, level);
+  if (!found && found.error().code == ErrorCode::kNotFound) return snapshot_too_old();
+  return found;
+}
 
 // Where a key lies in one node on its path.
 struct Place {
@@ -17,7 +25,7 @@ struct Place {
 // Nothing if the tree is not that tall. One latch at a time, as every reader.
 Result<std::optional<Place>> place_of(const Tree& tree, unsigned level, Target target, ByteView until,
                                       bool roughly = false) {
-  const ReadNode found = TRY(tree.find<false>(target, 0, level));
+  const ReadNode found = TRY(find_node(tree, target, level));
   if (!found.latch) return std::nullopt;
   const TreeNode node = found.node();
   const bool at_end = target.just_before && target.key.empty();
@@ -68,9 +76,9 @@ Result<double> count_entries(Database& database, TreeId id, KeyRange range) {
 Result<std::optional<Bytes>> sample_key(Database& database, TreeId id, double share) {
   const Tree tree(database.cache(), id);
   unsigned level = 0;
-  while (TRY(tree.find<false>({}, 0, level + 1)).latch) ++level;
+  while (TRY(find_node(tree, {}, level + 1)).latch) ++level;
   for (Bytes key;; --level) {
-    const ReadNode found = TRY(tree.find<false>({key}, 0, level));
+    const ReadNode found = TRY(find_node(tree, {key}, level));
     if (!found.latch || found.node().count() == 0) return std::nullopt;
     share *= static_cast<double>(found.node().count());
     const std::size_t index = std::min(static_cast<std::size_t>(share), found.node().count() - 1);
@@ -85,7 +93,7 @@ Result<std::optional<Bytes>> first_key(Database& database, TreeId id, KeyRange r
   const Tree tree(database.cache(), id);
   Bytes from(range.from);
   for (int leaves = 0; leaves < kMostLeaves; ++leaves) {
-    const ReadNode found = TRY(tree.find<false>({from}));
+    const ReadNode found = TRY(find_node(tree, {from}, 0));
     const TreeNode leaf = found.node();
     std::optional<ByteView> least;
     for (std::size_t i = 0; i < leaf.count(); ++i) {

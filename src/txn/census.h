@@ -1,5 +1,5 @@
 // Rough sizes, for a planner. These read a tree's pages as they are, without a snapshot, so they count what a
-// scan would have to pass: erased and uncommitted entries too. They fail with kNotFound for a dropped tree.
+// scan would have to pass: erased and uncommitted entries too. A dropped tree gives kSnapshotTooOld.
 #pragma once
 
 #include "txn/transaction.h"
