@@ -14,6 +14,7 @@
 #include "sql/ddl/temporary.h"
 #include "sql/exec/key_watcher.h"
 #include "sql/session/connection.h"
+#include "sql/session/old_indexes.h"
 #include "sql/types/text.h"
 #include "txn/commit_rows.h"
 
@@ -117,11 +118,13 @@ class SqlEngine final : public Engine {
                      const std::string& shard_id) override {
     txn::Transaction transaction(services_.database);
     transaction.begin();
+    bool has_old_indexes = false;
     const bool changed = TRY(as_result([&] {
       const CatalogPtr catalog = services_.catalogs.get(transaction, must(transaction.snapshot()));
       for (const auto& [oid, table] : catalog->tables) {
         if (!table->dropped_columns.empty()) services_.has_dropped_columns = true;
       }
+      has_old_indexes = has_index_in_doubt(*catalog);
       // No session has written here yet.
       for (const auto& [oid, schema] : catalog->schemas) {
         if (!sweeper_.joinable() && names_temporary_schema(schema->name))
@@ -134,6 +137,10 @@ class SqlEngine final : public Engine {
                             [this](const std::stop_token& stop) { drop_abandoned_schemas(services_, stop); });
       eraser_ = start_task("column-eraser",
                            [this](const std::stop_token& stop) { erase_dropped_columns(services_, stop); });
+    }
+    if (has_old_indexes && !options_.read_only && !index_settler_.joinable()) {
+      index_settler_ = start_task(
+          "old-indexes", [this](const std::stop_token& stop) { settle_old_indexes(services_, stop); });
     }
     if (!changed) return {};
     TRY(fault_point("sql.bootstrap.before_commit"));
@@ -330,6 +337,7 @@ class SqlEngine final : public Engine {
   std::uint32_t last_id_ = 0;
   Task eraser_;
   Task sweeper_;
+  Task index_settler_;
 };
 
 }  // namespace

@@ -71,6 +71,10 @@ Diagnostic SqlError::to_diagnostic(std::string severity) const {
   return {std::move(severity), std::string(state), message, detail, hint, context, table, column, constraint};
 }
 
+SqlError unsupported_anywhere(std::string_view what) {
+  return unsupported(what).with_origin(SqlError::Origin::kStatement);
+}
+
 SqlError unsupported(std::string_view what, int location) {
   return SqlError(sqlstate::kFeatureNotSupported, "{} is not supported", what)
       .with_origin(SqlError::Origin::kRefusal)

@@ -160,6 +160,8 @@ struct SqlError : std::exception {
 
 // 0A000: "`what` is not supported". It is a refusal.
 [[nodiscard]] SqlError unsupported(std::string_view what, int location = -1);
+// The same for what PostgreSQL does not support either, so that a handler may catch it.
+[[nodiscard]] SqlError unsupported_anywhere(std::string_view what);
 
 // The value of a Result, or its error thrown as a SqlError.
 template <class T>

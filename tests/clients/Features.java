@@ -73,11 +73,33 @@ public class Features {
     System.out.println(connection.getTransactionIsolation());
   }
 
+  static void calls(Connection connection) throws SQLException {
+    connection.createStatement().execute(
+        "CREATE FUNCTION fee(n int) RETURNS int LANGUAGE sql AS 'SELECT n / 10';"
+        + "CREATE FUNCTION split(n int, OUT half int, OUT note text) LANGUAGE sql AS 'SELECT n / 2, n::text';"
+        + "CREATE PROCEDURE pay(n int, OUT paid int) LANGUAGE plpgsql AS 'BEGIN paid := n + 1; END'");
+    var fee = connection.prepareCall("{? = call fee(?)}");
+    var split = connection.prepareCall("{call split(?, ?, ?)}");
+    var pay = connection.prepareCall("CALL pay(?, ?)");
+    fee.registerOutParameter(1, Types.INTEGER);
+    split.registerOutParameter(2, Types.INTEGER);
+    split.registerOutParameter(3, Types.VARCHAR);
+    pay.registerOutParameter(2, Types.INTEGER);
+    for (int n = 0; n < 800; n += 100) {
+      fee.setInt(2, n);
+      split.setInt(1, n);
+      pay.setInt(1, n);
+      for (var call : List.of(fee, split, pay)) call.execute();
+      System.out.println(fee.getInt(1) + " " + split.getInt(2) + " " + split.getString(3) + " " + pay.getInt(2));
+    }
+  }
+
   public static void main(String[] arguments) throws Exception {
     TimeZone.setDefault(TimeZone.getTimeZone("Europe/Berlin"));
     System.setOut(new PrintStream(System.out, true, "UTF-8"));
     try (var connection = DriverManager.getConnection(System.getenv("JDBC_URL"))) {
       values(connection);
+      calls(connection);
       transactions(connection);
       var copy = connection.unwrap(PGConnection.class).getCopyAPI();
       System.out.println(copy.copyIn("COPY items (name) FROM STDIN (FORMAT csv)", new StringReader("\"a,b\"\n")));

@@ -182,15 +182,22 @@ def test_a_lost_right_counts_neither_under_an_old_snapshot_nor_in_the_past(new_s
         assert readable_at(meanwhile) - without_rights == set(), take
 
 
-def test_only_a_role_that_may_write_something_creates_temporary_tables(lone_node):
+def test_only_a_role_that_may_write_something_fills_temporary_tables_without_limit(lone_node):
     admin = Peer(lone_node.conninfo())
     given(admin, "CREATE USER auditor PASSWORD 'secret' IN ROLE pg_read_all_data; CREATE TABLE t (n int)")
     auditor = Peer(f"{lone_node.conninfo()} user=auditor password=secret")
-    assert auditor.run("CREATE TEMP TABLE first AS TABLE t").state == "42501"
+    given(auditor, "CREATE TEMP TABLE small AS SELECT generate_series(1, 40000) AS n")
+    large = "CREATE TEMP TABLE large AS SELECT repeat('x', 1000) FROM small"
+    for write in (
+        large,
+        "ALTER TABLE small ALTER n TYPE text USING repeat('x', 1000)",
+        "CREATE INDEX ON small (lpad(n::text, 1000))",
+    ):
+        assert auditor.run(write).state == "42501", write
     given(admin, "GRANT INSERT ON t TO auditor")
-    given(auditor, "CREATE TEMP TABLE first AS TABLE t")
+    given(auditor, f"{large}; DROP TABLE large")
     given(admin, "REVOKE INSERT ON t FROM auditor")
-    assert auditor.run("CREATE TEMP TABLE second AS TABLE t").state == "42501"
+    assert auditor.run(large).state == "42501"
 
 
 def test_a_role_that_is_made_again_does_not_reach_the_sessions_of_the_dropped_one(lone_node):

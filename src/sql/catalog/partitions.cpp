@@ -164,6 +164,15 @@ std::vector<const Table*> tree_of(const Catalog& catalog, const Table& table) {
   return tree;
 }
 
+bool is_row_of_partition(const Catalog& catalog, TypeId row, TypeId parents_row) {
+  const Table* table =
+      is_composite(row) && row != TypeId::kRecord ? catalog.find_table(definer_of_row(row)) : nullptr;
+  for (; table != nullptr && table->partition_of != 0; table = catalog.find_table(table->partition_of)) {
+    if (row_type_of(table->partition_of) == parents_row) return true;
+  }
+  return false;
+}
+
 Bytes shape_of(Index index) {
   index.oid = index.constraint_oid = index.inherited_from = 0;
   index.name = index.comment = "";

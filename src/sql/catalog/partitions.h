@@ -80,4 +80,6 @@ template <class T>
   return found == all.end() ? nullptr : &*found;
 }
 
+[[nodiscard]] bool is_row_of_partition(const Catalog& catalog, TypeId row, TypeId parents_row);
+
 }  // namespace tideline::sql

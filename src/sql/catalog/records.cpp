@@ -85,6 +85,9 @@ void fields(auto& io, Is<Table> auto& x) {
   for (Oid column = 0; column < x.columns.size(); ++column) {
     if (x.columns[column].owns_not_null) origins[column] = 0;
   }
+  for (const Index& index : x.indexes) {  // Likewise.
+    if (index.vouched_for) origins[index.oid] = 0;
+  }
   io.optional(x.foreign_keys, x.children, x.dropped_columns, usually(x.schema, kPublicSchemaOid),
               x.newest_child_key, x.memberships, usually(x.replica_identity, ReplicaIdentity::kDefault),
               x.identity_index, x.triggers, x.persistence, x.on_commit, x.partitioning, x.partition_key.parts,
@@ -93,6 +96,7 @@ void fields(auto& io, Is<Table> auto& x) {
     for (ForeignKey& key : x.foreign_keys) key.inherited_from = origins[key.oid];
     for (Oid column = 0; column < x.columns.size(); ++column)
       x.columns[column].owns_not_null = origins.contains(column);
+    for (Index& index : x.indexes) index.vouched_for = origins.contains(index.oid);
   }
 }
 

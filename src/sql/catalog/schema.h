@@ -65,11 +65,18 @@ struct KeyPart {
   std::string operator_class;  // Only for display: under the C collation, a pattern class orders alike.
 };
 
-// Only CREATE INDEX CONCURRENTLY leaves an index in any but the first.
+// Only CREATE INDEX CONCURRENTLY, or the failed rebuild of an old index, leaves one in any but the first.
 enum class IndexState : std::uint8_t {
   kValid,
   kBuilding,   // Writers keep it in step, but it may lack older rows.
   kAbandoned,  // Its build failed. Nobody reads or writes it.
+};
+
+// Why an index that an earlier release filled may lack the entries that this one computes.
+enum class IndexDoubt : std::uint8_t {
+  kNone,
+  kCaughtErrors,    // Its function may have caught a refusal. Nobody reads it.
+  kChangedMeaning,  // Nobody writes it either.
 };
 
 // The primary key's tree is the table's. Another index's entry is `parts -> row key` when it must be
@@ -91,6 +98,8 @@ struct Index {
   Oid inherited_from = 0;       // In a partition, its parent's index.
   bool reads_settings = false;  // Derived: see expr/settings_read.h.
   bool inverted = false;        // USING gin. A row has many entries: see inverted_entries.h.
+  bool vouched_for = false;     // This release has built or checked it. Set only where that can matter.
+  IndexDoubt doubt = IndexDoubt::kNone;  // Derived: see index_doubt.h.
 
   // Whether it may answer a query, arbitrate a conflict or be referenced.
   [[nodiscard]] bool is_valid() const { return state == IndexState::kValid; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/index_doubt.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/publications.h"
 #include "sql/catalog/routine.h"
@@ -174,6 +175,7 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
   }
   for (const auto& [table, if_unbound] : unbound) {
     bind_expressions(*table, *catalog, if_unbound);
+    find_doubts(*table, *catalog);
     for (Column& column : table->columns) {
       if (!column.default_value) column.default_value.folded = inherited_default(*catalog, column);
     }

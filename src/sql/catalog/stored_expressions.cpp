@@ -1,6 +1,7 @@
 #include "sql/catalog/stored_expressions.h"
 
 #include "sql/catalog/namespaces.h"
+#include "sql/catalog/old_patterns.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/store.h"
 #include "sql/catalog/triggers.h"
@@ -103,6 +104,7 @@ void bind_expressions(Table& table, const Catalog& catalog, IfUnbound if_unbound
       const ParsedExpression parsed(stored.text);
       stored.bound = trigger != nullptr ? bind_trigger_condition(parsed.node(), *trigger, table, environment)
                                         : binder.assign(binder.bind(parsed.node()), type, table.name);
+      stored.bound = with_malformed_bounds_escaped(stored.bound);
     } catch (const SqlError& error) {
       if (if_unbound == IfUnbound::kThrow) throw;
       table.unbound_reason = fmt::format("the stored expression {} cannot be loaded: {}",

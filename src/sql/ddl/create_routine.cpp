@@ -195,6 +195,13 @@ std::optional<std::string> find_stored(const Catalog& catalog, Oid called,
   return std::nullopt;
 }
 
+// Storing an expression spells out its implicit casts.
+ExprPtr without_casts(const ExprPtr& root) {
+  return rewrite(root, [](const ExprPtr& node) {
+    return node->kind == ExprKind::kCast ? without_casts(node->args[0]) : nullptr;
+  });
+}
+
 // A stored call has copies of the defaults that it left out.
 void require_defaults_not_stored(SchemaChange& change, const Routine& old, const Routine& next) {
   const std::vector<const RoutineParameter*> before = old.arguments();
@@ -204,10 +211,11 @@ void require_defaults_not_stored(SchemaChange& change, const Routine& old, const
     if (parameter.default_text.empty() || parameter.default_text == after.at(i)->default_text) continue;
     change.lock(old.oid, txn::LockMode::kExclusive);
     const Catalog& catalog = change.catalog();
-    const std::string copy = deparse(*bind_stored(parameter.default_text, parameter.type.type, catalog), {});
+    const std::string copy =
+        deparse(*without_casts(bind_stored(parameter.default_text, parameter.type.type, catalog)), {});
     const std::optional<std::string> user = find_stored(catalog, old.oid, [&](const Expr& node) {
       return calls_routine(node) && node.index == old.oid && !contains(*node.args[i], ExprKind::kColumn) &&
-             deparse(*node.args[i], {}) == copy;
+             deparse(*without_casts(node.args[i]), {}) == copy;
     });
     if (!user) continue;
     throw unsupported(fmt::format("changing a default argument that an expression of {} has stored", *user))

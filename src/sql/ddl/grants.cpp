@@ -1,8 +1,10 @@
 // GRANT and REVOKE of privileges.
 #include <algorithm>
 
+#include "sql/ddl/release_gate.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/views.h"
+#include "sql/exec/temporary_ration.h"
 
 namespace tideline::sql {
 namespace {
@@ -150,7 +152,10 @@ class Grant {
   void apply(auto object, Privileges possible) {
     change_.require_owner(object, "relation");
     Privileges named = privileges(possible);
-    // A node of 0.4.0 could not revoke it. There, granting it does nothing.
+    // A node of 0.4.0 could not revoke it. While one may lead, ALL means what it does there.
+    if (granting() && statement_.n_privileges > 0 && (named & privilege::kTrigger) != 0 &&
+        !change_.catalog().shuts_out_last_release())
+      require_upgraded_shard(change_.runtime, "GRANT TRIGGER");
     if (!change_.catalog().shuts_out_last_release()) named &= static_cast<Privileges>(~privilege::kTrigger);
     for (const Oid grantee : grantees()) {
       if (grantee == object.owner && !granting()) throw unsupported("revoking an owner's own privileges");
@@ -180,17 +185,7 @@ void grant_privileges(SchemaChange& change, const PgQuery__GrantStmt& statement)
 }
 
 void require_some_right_to_write(const Runtime& runtime, const Catalog& in, std::string_view what) {
-  const StoredRole& user = runtime.role(in);
-  if (user.superuser || user.writes_all || user.can_create || user.can_create_schemas) return;
-  for (const auto& [oid, schema] : in.schemas) {
-    if (!schema->name.starts_with(kTemporarySchemaAlias) && runtime.may(in, *schema, privilege::kCreate))
-      return;
-  }
-  for (const auto& [oid, table] : in.tables) {
-    if (table->persistence != Persistence::kTemporary &&
-        runtime.may(in, *table, privilege::kInsert | privilege::kUpdate | privilege::kDelete))
-      return;
-  }
+  if (has_some_right_to_write(runtime, in)) return;
   throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for {}", what)
       .with_hint("Grant the role a right to write some table, or CREATE on some schema.");
 }

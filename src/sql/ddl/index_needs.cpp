@@ -13,6 +13,8 @@
 namespace tideline::sql {
 namespace {
 
+constexpr std::string_view kNoColumns("\0", 1);  // No column is so named.
+
 std::uint64_t lock_of_name(std::string_view name) {
   return kFunctionNameLock | static_cast<std::uint32_t>(std::hash<std::string_view>()(name));
 }
@@ -26,13 +28,20 @@ class Words {
  public:
   explicit Words(std::string_view body) {
     Tokens tokens(body);
-    for (std::string_view token = tokens.next(); !token.empty(); token = tokens.next())
+    for (std::string_view token = tokens.next(); !token.empty(); token = tokens.next()) {
       all_.push_back(is_string_token(token) ? "'" : name_in(token));
+      if (!is_string_token(token)) continue;
+      const std::size_t start = (token[0] == '$' ? token.find('$', 1) : token.find('\'')) + 1;
+      literals.push_back(token.substr(start, token.size() - start - (token[0] == '$' ? start : 1)));
+    }
   }
 
   [[nodiscard]] std::size_t size() const { return all_.size(); }
   // Empty beyond either end.
   std::string operator[](std::size_t at) const { return at < size() ? all_[at] : ""; }
+  [[nodiscard]] bool has(std::string_view word) const { return std::ranges::count(all_, word) > 0; }
+
+  std::vector<std::string_view> literals;  // Without their quotes.
 
  private:
   std::vector<std::string> all_;
@@ -75,6 +84,7 @@ class Needs {
   std::set<std::string> path{"public"};
   bool catches_errors = false;
   bool builds_statements = false;
+  bool looks_up_unguarded_names = false;
 
  private:
   void add_routine(Oid oid) {
@@ -104,19 +114,33 @@ class Needs {
     }
   }
 
+  // As in 'accounts'::regclass.
+  void read_object_name(const Words& parts) {
+    const bool is_qualified = parts[1] == ".";
+    names.insert({is_qualified ? parts[0] : "", parts[is_qualified ? 2 : 0], std::string(kNoColumns), true});
+  }
+
   void read_body(const Words& words) {
+    if (words.has("regclass") || words.has("regtype")) {
+      for (const std::string_view literal : words.literals) read_object_name(Words(literal));
+    }
+    for (const std::string_view type : {"regproc", "regprocedure", "regrole", "regnamespace"})
+      looks_up_unguarded_names = looks_up_unguarded_names || words.has(type);
     bool declares = false;
+    bool in_value = false;  // What a declaration has after its type.
     for (std::size_t at = 0; at < words.size(); ++at) {
       const std::string word = words[at];
       declares = word == "declare" || (declares && word != "begin");
+      in_value = declares && (word == "=" || word == "default" || (in_value && word != ";"));
       if (word == "exception" && words[at + 1] == "when") catches_errors = true;
       if (word == "execute") builds_statements = true;
       if (words[at + 1] == "(") add_call(word);
       const bool is_qualified = words[at - 1] == ".";
       const std::string before = words[at - (is_qualified ? 3 : 1)];
       const bool has_column = words[at + 1] == "." && words[at + 3] == "%" && words[at + 4] == "type";
-      const bool is_type = words[at + 1] != "." && (before == ":" || before == "as" || words[at + 1] == "'" ||
-                                                    (declares && before != "declare" && before != ";"));
+      const bool is_type =
+          words[at + 1] != "." && (before == ":" || before == "as" || words[at + 1] == "'" ||
+                                   (declares && !in_value && before != "declare" && before != ";"));
       names.insert(
           {is_qualified ? words[at - 2] : "", word, has_column ? words[at + 2] : "", has_column || is_type});
     }
@@ -132,6 +156,10 @@ class Facts {
  public:
   Facts(const Catalog& catalog, const Needs& needs) : catalog_(catalog), needs_(needs), unread_(needs.types) {
     for (const Needs::Name& name : needs.names) look_up(name);
+    if (needs.builds_statements) {  // Only 0.5.0 made such an index. It may name any type.
+      for (const auto& [oid, type] : catalog.types)
+        look_up({.schema = std::string(schema_name(catalog, type->schema)), .name = type->name});
+    }
     for (std::set<Oid> read; !unread_.empty();) {
       const Oid oid = unread_.extract(unread_.begin()).value();
       if (read.insert(oid).second && is_lasting(oid)) describe(oid);
@@ -226,6 +254,8 @@ void hold_needs_of(SchemaChange& change, const Index& index) {
     const Catalog& catalog = change.catalog();
     const Needs needs(runtime, catalog, index);
     if (needs.builds_statements) throw unsupported("in an index, a function that uses EXECUTE");
+    if (needs.looks_up_unguarded_names)
+      throw unsupported("in an index, a function that uses regproc, regprocedure, regrole or regnamespace");
     const Facts facts(catalog, needs);
     for (const auto& [oid, record] : needs.routines) hold(kDefinitionLock | oid, txn::LockMode::kRead);
     for (const Oid oid : facts.objects) hold(kDefinitionLock | oid, txn::LockMode::kRead);
@@ -244,6 +274,10 @@ void hold_needs_of(SchemaChange& change, const Index& index) {
 
 void await_indexes_calling(SchemaChange& change, std::string_view name) {
   change.acquire(lock_of_name(name), txn::LockMode::kWrite);
+}
+
+void hold_function_name(SchemaChange& change, std::string_view name) {
+  change.acquire(lock_of_name(name), txn::LockMode::kBlockWrites);
 }
 
 void require_same_types_for_indexes(SchemaChange& change, const Catalog& before,

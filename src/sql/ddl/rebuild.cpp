@@ -5,6 +5,7 @@
 #include "sql/catalog/inverted_entries.h"
 #include "sql/catalog/partitions.h"
 #include "sql/exec/table_writer.h"
+#include "sql/exec/temporary_ration.h"
 #include "sql/spill/sorter.h"
 
 namespace tideline::sql {
@@ -168,6 +169,7 @@ void rewrite_rows(Runtime& runtime, const Table& before, const Table& after, std
   Bytes key;
   Bytes value;
   MemoryCharge value_memory(runtime.memory);
+  const bool rationed = is_rationed(runtime, *runtime.latest_catalog(), after);
   // It reads earlier columns of the new row, where a volatile default has been drawn already.
   const auto is_newly_generated = [&](std::size_t column) {
     return after.columns[column].generated && after.number_of(static_cast<std::uint16_t>(column)) >=
@@ -182,6 +184,7 @@ void rewrite_rows(Runtime& runtime, const Table& before, const Table& after, std
                  key.clear();
                  encode_row(after, row.data(), value, value_memory);
                  append_row_key(runtime.transaction, after, row.data(), key);
+                 if (rationed) draw_ration(runtime, key.size() + value.size());
                  sorter.add(key, value);
                });
   load_sorted(runtime, sorter, after.tree, after, after.primary_key());
@@ -208,8 +211,13 @@ void for_each_entry(Runtime& runtime, const txn::Snapshot& snapshot, const Table
   std::vector<bool> wanted(table.columns.size());
   mark_indexed_columns(index, wanted);
   RowEntries entries(runtime.memory);
+  const bool rationed = is_rationed(runtime, *runtime.latest_catalog(), table);
+  const std::function<void(const IndexEntry&)> counted = [&](const IndexEntry& entry) {
+    if (rationed) draw_ration(runtime, entry.key.size() + entry.value.size());
+    visit(entry);
+  };
   for_each_row(runtime, snapshot, table, RowDecoder(table, wanted),
-               [&](EvalContext& context, ByteView key) { entries.for_each(index, context, key, visit); });
+               [&](EvalContext& context, ByteView key) { entries.for_each(index, context, key, counted); });
 }
 
 void build_index(Runtime& runtime, const Table& table, const Index& index) {

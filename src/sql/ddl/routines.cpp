@@ -7,6 +7,7 @@
 #include "sql/ddl/index_needs.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/views.h"
+#include "sql/expr/function.h"
 #include "sql/parser/tokens.h"
 #include "sql/types/text.h"
 
@@ -64,6 +65,17 @@ bool has_word(std::string_view body, const std::string& name) {
   return false;
 }
 
+// Only 0.5.0 let an index use such a function.
+bool may_call_anything(const Routine& routine) {
+  return routine.volatility == Volatility::kImmutable && has_word(routine.body, "execute");
+}
+
+bool has_namesake(const Catalog& catalog, const Routine& routine) {
+  return !FunctionTable::built_in().overloads(routine.name).empty() ||
+         std::ranges::any_of(catalog.routines,
+                             [&](const auto& other) { return other.second->name == routine.name; });
+}
+
 // Whether a call in its body could come to mean `routine`.
 bool may_resolve_to(const Routine& caller, const Routine& routine, const std::string& schema) {
   const auto leaves_it_out = [&](const std::string& setting) {
@@ -91,8 +103,8 @@ std::set<Oid> callers_of(Runtime& runtime, const Catalog& catalog, const Routine
     next.pop_back();
     for (const auto& [oid, other] : catalog.routines) {
       runtime.check_interrupts();
-      const bool calls_it =
-          has_word(other->body, called.name) || std::ranges::count(other->needs, called.oid) > 0;
+      const bool calls_it = may_call_anything(*other) || has_word(other->body, called.name) ||
+                            std::ranges::count(other->needs, called.oid) > 0;
       if (calls_it && all.insert(oid).second) next.push_back(other.get());
     }
   }
@@ -132,7 +144,8 @@ void require_takes_no_call_of_index(SchemaChange& change, const Routine& routine
   for (const auto& [oid, other] : catalog.routines) {
     change.runtime.check_interrupts();
     if (other->volatility == Volatility::kImmutable && !callers.contains(oid) &&
-        may_resolve_to(*other, routine, schema))
+        (may_resolve_to(*other, routine, schema) ||
+         (may_call_anything(*other) && has_namesake(catalog, routine))))
       callers.merge(callers_of(change.runtime, catalog, *other));
   }
   require_no_index_on(change, callers, "overloading or hiding");

@@ -11,8 +11,10 @@
 #include "sql/catalog/routine.h"
 #include "sql/catalog/view.h"
 #include "sql/ddl/index_needs.h"
+#include "sql/ddl/later_overloads.h"
 #include "sql/ddl/release_gate.h"
 #include "sql/exec/shared_session.h"
+#include "sql/exec/temporary_ration.h"
 #include "sql/plan/planner.h"
 #include "sql/system/objects.h"
 #include "sql/types/text.h"
@@ -87,6 +89,7 @@ void SchemaChange::run(Runtime& runtime, const std::function<void(SchemaChange&)
       const std::uint64_t last_version = change.catalog().version;
       if (runtime.mode.repeatable() && last_version != seen_version) change.require_whole_snapshot();
       require_same_types_for_indexes(change, *before, change.changed_);
+      require_calls_keep_their_functions(change, *seen, change.changed_, change.relied_on_);
       const bool same_defaults = change.relies_on_same_defaults(*seen);
       if (!same_defaults && runtime.mode.repeatable()) throw definition_conflict();
       stands = same_defaults && (last_version == first_version || change.keeps_rights_of(first_user));
@@ -208,7 +211,6 @@ Oid SchemaChange::require_schema(std::string_view name) {
 }
 
 Oid SchemaChange::make_temporary_schema() {
-  require_some_right_to_write(runtime, catalog(), "a temporary object");
   require_own_session(runtime, "create temporary objects");
   if (runtime.temporary_schema == 0) runtime.settings.bind_privately(runtime.temporary_schema = new_oid());
   if (catalog().schemas.contains(runtime.temporary_schema)) return runtime.temporary_schema;
@@ -226,6 +228,9 @@ Oid SchemaChange::make_temporary_schema() {
 void SchemaChange::rely_on_schema(const Object& object) {
   rely_on(object.schema);
   const Oid temporary = runtime.temporary_schema;
+  if (temporary != 0 && object.schema == temporary && !is_drop &&
+      !has_some_right_to_write(runtime, catalog()))
+    draw_ration(runtime, kKiB + runtime.frame().text.size());
   const Object* before = temporary != 0 ? find_object_with_oid(runtime.catalog(), object.oid) : nullptr;
   if (before != nullptr && (before->schema == temporary) != (object.schema == temporary))
     throw SqlError(sqlstate::kFeatureNotSupported, "cannot move objects into or out of temporary schemas");
@@ -249,7 +254,6 @@ Oid SchemaChange::schema_to_create_in(std::string_view name) {
   const std::vector<Oid> path =
       name.empty() ? runtime.search_path(catalog(), false) : std::vector{require_schema(name)};
   if (path.empty()) throw SqlError(sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
-  if (path[0] == runtime.temporary_schema) return make_temporary_schema();
   if (path[0] == runtime.temporary_schema) return make_temporary_schema();  // By its own name.
   (void)may_create_in(path[0], {}, false);
   return path[0];

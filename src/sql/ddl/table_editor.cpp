@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/catalog/index_doubt.h"
+#include "sql/catalog/old_patterns.h"
 #include "sql/catalog/successors.h"
 #include "sql/ddl/index_needs.h"
 #include "sql/ddl/publications.h"
@@ -96,6 +98,9 @@ StoredExpr to_stored(const ExprPtr& bound, std::span<const std::string> columns,
     return value.is_large() && (constant_bytes += value.as_bytes().size()) > 4 * kMaxExpressionBytes;
   };
   if (any_node(*bound, is_too_much)) throw too_much_text();
+  if (has_malformed_pattern(*bound))  // Once stored, it would pass for an earlier release's.
+    throw SqlError(sqlstate::kInvalidRegularExpression,
+                   "invalid regular expression: invalid repetition count(s)");
   return {deparse(*bound, columns, false, nullptr, rows), bound, bound};
 }
 
@@ -116,8 +121,8 @@ void limit_expressions(const std::vector<const StoredExpr*>& now,
 }
 
 TableEditor::TableEditor(SchemaChange& change, Table table, std::string_view action)
-    : change_(change), before_(table), table_(std::move(table)) {
-  change.runtime.require_unused(table_, action);
+    : change_(change), before_(table), table_(std::move(table)), may_be_in_use_(action == kOnlyAddsTrigger) {
+  if (!may_be_in_use_) change.runtime.require_unused(table_, action);
   for (const Column& column : table_.columns)
     sources_.push_back(make_column(column.type, static_cast<std::uint32_t>(sources_.size())));
 }
@@ -322,6 +327,7 @@ void TableEditor::update_trees() {
     if (only_copies_) index.state = state;  // The rows may be what made its build fail.
     if (index.tree != TreeId{}) continue;
     index.tree = change_.create_tree();
+    index.vouched_for = needs_vouching(change_.catalog(), index);
     if (!is_new() && index.is_valid()) build_index(change_.runtime, table_, index);
   }
 }

@@ -7,6 +7,8 @@ namespace tideline::sql {
 // Collects changes to the definition of a new or a locked table, then brings its trees in line.
 class TableEditor {
  public:
+  static constexpr std::string_view kOnlyAddsTrigger = "CREATE TRIGGER";  // Then the table may be in use.
+
   // A table without a tree is new. `action` names the statement, for errors.
   TableEditor(SchemaChange& change, Table table, std::string_view action = "ALTER TABLE");
 
@@ -143,6 +145,7 @@ class TableEditor {
   SchemaChange& change_;
   Table before_;
   Table table_;
+  bool may_be_in_use_;
   std::vector<ExprPtr> sources_;  // For each column, its value in terms of a row of `before_`.
   std::vector<WrittenKey> written_keys_;
   NewConstraints unverified_;

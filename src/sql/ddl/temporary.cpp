@@ -3,29 +3,13 @@
 #include "runtime/task.h"
 #include "sql/ddl/namespaces.h"
 #include "sql/exec/execution.h"
+#include "sql/exec/no_client.h"
 #include "sql/parser/parser.h"
 
 namespace tideline::sql {
 namespace {
 
 constexpr Duration kRetryInterval = 1s;
-
-class NoClient final : public Client {
- public:
-  Result<> row_description(std::span<const ColumnDescription> /*columns*/) override { return {}; }
-  Result<> data_row(ByteView /*body*/) override { return {}; }
-  Result<> command_complete(std::string_view /*tag*/) override { return {}; }
-  Result<> empty_query() override { return {}; }
-  void notice(const Diagnostic& /*notice*/) override {}
-  void parameter_status(std::string_view /*name*/, std::string_view /*value*/) override {}
-  Result<> copy_in_start(WireFormat /*format*/, std::size_t /*columns*/) override { return {}; }
-  Result<std::optional<ByteView>> copy_in_read() override { return std::nullopt; }
-  Result<> copy_out_start(WireFormat /*format*/, std::size_t /*columns*/) override { return {}; }
-  Result<> copy_out_data(ByteView /*data*/) override { return {}; }
-  Result<> copy_out_done() override { return {}; }
-  [[nodiscard]] std::uint64_t arrivals() const override { return 0; }
-  void disconnect() override {}
-};
 
 // The session may have made them as several roles.
 void as_superuser(Runtime& runtime, const std::function<void(SchemaChange&)>& action) {

@@ -87,7 +87,7 @@ class Insert final : public Operator {
       if (!writer().admit(row)) continue;
       if (writers_.is_partitioned() && writer().fires_before_row(Trigger::kInsert) &&
           !writer().is_within_bounds(row))
-        throw unsupported("moving a row to another partition in a BEFORE INSERT trigger");
+        throw unsupported_anywhere("moving a row to another partition in a BEFORE INSERT trigger");
       return row;
     }
     return std::nullopt;

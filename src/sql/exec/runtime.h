@@ -36,6 +36,8 @@ class Programs;
 
 [[nodiscard]] std::shared_ptr<Exchange> make_exchange(const MemoryBudget& budget);
 [[nodiscard]] std::shared_ptr<StatementTotals> make_statement_totals();
+class TemporaryRations;
+[[nodiscard]] std::shared_ptr<TemporaryRations> make_temporary_rations();
 // Counts the threads that run statements, from zero.
 [[nodiscard]] std::size_t thread_number();
 
@@ -53,6 +55,7 @@ struct Services {
   AbandonedSchemas abandoned_schemas;
   std::shared_ptr<Exchange> exchange = make_exchange(workspace.budget);
   std::shared_ptr<StatementTotals> totals = make_statement_totals();
+  std::shared_ptr<TemporaryRations> temporary_rations = make_temporary_rations();
 
   [[nodiscard]] bool leads() const {
     return sessions_may_write != nullptr ? sessions_may_write->load() : database.writable();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/partitions.h"
+#include "sql/exec/temporary_ration.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -27,6 +28,15 @@ void require_no_new_children(const Execution& execution, const Table& table) {
   const Table* now = execution.runtime().latest_catalog()->find_table(table.oid);
   if (now != nullptr && now->newest_child_key > table.newest_child_key)
     throw unsupported("adding a foreign key during a statement that updates or deletes its parents");
+}
+
+void require_settled(const Index& index) {
+  if (index.doubt != IndexDoubt::kChangedMeaning) [[likely]]
+    return;
+  throw SqlError(sqlstate::kSerializationFailure,
+                 "index \"{}\" is of an earlier release, and awaits its rebuild", index.name)
+      .with_origin(SqlError::Origin::kRefusalOfSession)
+      .with_hint("Try again, or REINDEX it.");
 }
 
 }  // namespace
@@ -66,6 +76,7 @@ TableWriter::TableWriter(Execution& execution, const Table& table, Trigger::Flag
         .with_origin(SqlError::Origin::kRefusal)
         .with_hint("Drop the default, constraint or index that has this expression.");
   }
+  is_rationed_ = is_rationed(execution.runtime(), *execution.catalog, table);
   if (table.calls_routines) execution.runs_statements = true;
   for (std::size_t i = 0; i < table.columns.size(); ++i) {
     if (table.columns[i].not_null) required_columns_.push_back(static_cast<std::uint16_t>(i));
@@ -160,6 +171,7 @@ txn::Outcome TableWriter::unless_overtaken(Trigger::Flags operation, txn::Outcom
 // By the newest catalog: a domain can gain a constraint while its tables' records stay the same.
 void TableWriter::check_domains(const Value* row, Columns of_domains) {
   for (const std::uint16_t column : of_domains) {
+    if (takes_null_in_domains_ && row[column].is_null()) continue;
     if (const CatalogPtr& latest = execution_.runtime().latest_catalog(); latest != domains_)
       domains_ = latest;
     check_domain(*domains_, table_.columns[column].domain, row[column],
@@ -193,9 +205,11 @@ void TableWriter::validate(const Value* row, Columns of_domains) {
 void TableWriter::prepare(const Value* row, Columns of_domains, bool with_key) {
   validate(row, of_domains);
   encode_row(table_, row, value_, value_memory_);
-  if (!with_key) return;
-  key_.clear();
-  append_row_key(transaction(), table_, row, key_);
+  if (with_key) {
+    key_.clear();
+    append_row_key(transaction(), table_, row, key_);
+  }
+  if (is_rationed_) draw_ration(execution_.runtime(), key_.size() + value_.size());
 }
 
 void TableWriter::prepare_insertion(const Value* row) {
@@ -215,8 +229,10 @@ void TableWriter::fail_bounds(const Value* row) const {
 }
 
 void TableWriter::build_entry(IndexEntry& entry, const Index& index, const Value* row, ByteView row_key) {
+  require_settled(index);
   EvalContext context{&execution_.runtime(), &arena_, row};
   entry.build(index, context, row_key);
+  if (is_rationed_) draw_ration(execution_.runtime(), entry.key.size() + entry.value.size());
 }
 
 // An unfinished index may have older rows that cannot have an entry. They must remain free to change.
@@ -246,6 +262,7 @@ void TableWriter::for_each_change(const Index& index, KeyedRow before, KeyedRow 
 
 void TableWriter::for_each_inverted_change(const Index& index, KeyedRow before, KeyedRow after,
                                            const std::function<void()>& write) {
+  require_settled(index);
   old_inverted_keys_.clear();
   inverted_keys_.clear();
   if (before.values != nullptr) build_old_entry(index, before.values, before.key);
@@ -260,6 +277,7 @@ void TableWriter::for_each_inverted_change(const Index& index, KeyedRow before, 
       if (std::ranges::binary_search(others.all(), key)) continue;
       if (&entry == &old_entry_ && key.size() > kMaxKeyBytes) continue;  // See build_old_entry().
       entry.key = key;
+      if (is_rationed_) draw_ration(execution_.runtime(), key.size());
       write();
     }
   };

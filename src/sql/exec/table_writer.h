@@ -25,6 +25,8 @@ class TableWriter {
   // It takes over an update that leads out of this partition's bounds. Without one, that fails.
   using Mover = std::function<txn::Outcome(txn::Row& stored, const Value* before, Value* after)>;
   void move_rows_by(Mover mover) { mover_ = std::move(mover); }
+  // For the rows of a query, in which an outer join gives NULL whatever the domain.
+  void take_null_in_domains() { takes_null_in_domains_ = true; }
   [[nodiscard]] bool is_within_bounds(const Value* row);
   // For a row that it may yet update. As in PostgreSQL, it is enough that a key is assigned, whatever the
   // value.
@@ -149,6 +151,8 @@ class TableWriter {
   CatalogPtr domains_;
   std::vector<const Index*> updated_indexes_;
   std::vector<std::uint16_t> assigned_keys_;  // Columns of unique secondary indexes.
+  bool is_rationed_ = false;                  // See temporary_ration.h.
+  bool takes_null_in_domains_ = false;
   bool key_may_change_ = true;
   bool may_leave_partition_ = table_.partition_of != 0;
   Mover mover_;

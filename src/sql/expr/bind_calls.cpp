@@ -103,6 +103,17 @@ ExprPtr NodeBinder::call(const PgQuery__FuncCall& node) {
   if (node.agg_within_group != 0) throw unsupported("WITHIN GROUP", node.location);
   if (node.n_args > kMaxArguments)
     throw SqlError("54023", "cannot pass more than {} arguments to a function", kMaxArguments);
+  const auto is_output = [&](const Node* argument) {
+    return binder_.parameters_.stands_for_output(*argument);
+  };
+  if (std::ranges::any_of(NODES(node, args), is_output)) {
+    std::vector<Node*> inputs(node.args, node.args + node.n_args);
+    std::erase_if(inputs, is_output);
+    PgQuery__FuncCall with_inputs = node;
+    with_inputs.args = inputs.data();
+    with_inputs.n_args = inputs.size();
+    return call(with_inputs);
+  }
   const std::vector<const Routine*> routines = routines_meant(node);
   return routines.empty() ? built_in_call(node, {}) : routine_call(node, routines, false);
 }

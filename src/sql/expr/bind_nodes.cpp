@@ -64,8 +64,10 @@ ExprPtr numbered_constant(const Expr& written, Type type, const FormatContext& c
 }
 
 ExprPtr without_domain(const ExprPtr& value) {
-  if (value->kind == ExprKind::kConstant || value->kind == ExprKind::kParameter) return value;
+  if (value->kind == ExprKind::kConstant || (value->kind == ExprKind::kParameter && value->domain == 0))
+    return value;
   Expr plain = *value;
+  plain.domain = 0;
   plain.without_domain = true;
   return finish(std::move(plain));
 }

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/polymorphism.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/stored_expressions.h"
@@ -82,9 +83,10 @@ class Overloads {
   }
 
   [[nodiscard]] const Candidate& choose(std::span<const ExprPtr> args, int location,
-                                        const FormatContext& names) const {
+                                        Environment& names) const {
     std::vector<TypeId> types;
-    for (const ExprPtr& arg : args) types.push_back(arg->type.id);
+    for (const ExprPtr& arg : args)
+      types.push_back(type_to_match(arg->type.id, types.size(), names.catalog()));
     const Candidate& chosen =
         candidates_[&choose_overload(name_, signatures_, types, location, &names) - signatures_.data()];
     if (chosen.ambiguous && chosen.has_domain_twin)
@@ -94,6 +96,20 @@ class Overloads {
   }
 
  private:
+  // A partition's row passes for that of the nearest table above it that some overload takes.
+  [[nodiscard]] TypeId type_to_match(TypeId given, std::size_t place, const Catalog& catalog) const {
+    TypeId nearest = given;
+    for (const Function& signature : signatures_) {
+      if (place >= signature.parameters.size()) continue;
+      const TypeId wanted = signature.parameters[place];
+      if (wanted == given) return given;
+      if (is_row_of_partition(catalog, given, wanted) &&
+          (nearest == given || is_row_of_partition(catalog, wanted, nearest)))
+        nearest = wanted;
+    }
+    return nearest;
+  }
+
   [[nodiscard]] bool has_names() const { return !names_.empty() && !names_.back().empty(); }
 
   // Of two that want the same types, the one in the earlier schema wins, and then the one that is not
@@ -271,6 +287,10 @@ std::vector<const Routine*> NodeBinder::routines_meant(const PgQuery__FuncCall& 
 }
 
 ExprPtr ExprBinder::bind_procedure_call(const PgQuery__FuncCall& call) {
+  for (const Node* written : NODES(call, args)) {
+    if (parameters_.stands_for_output(*written))
+      parameters_.types[written->param_ref->number - 1] = TypeId::kUnknown;
+  }
   NodeBinder binder(*this);
   return binder.routine_call(call, binder.routines_meant(call), true);
 }
@@ -287,16 +307,24 @@ ExprPtr ExprBinder::bind_variable(const PgQuery__ColumnRef& name) {
         .with_detail("It could refer to either a PL/pgSQL variable or a table column.");
   }
   if (is_missing) throw SqlError(sqlstate::kUndefinedColumn, "the record has no field \"{}\"", written());
-  const std::vector<std::int32_t>& modifiers = parameters_.variable_modifiers;  // None in a trigger's WHEN.
-  return make_parameter({type, modifiers.empty() ? -1 : modifiers[found->second]}, found->second,
-                        name.location);
+  const VariableLimits limits = parameters_.limits_of(found->second);
+  return finish({.kind = ExprKind::kParameter,
+                 .index = found->second,
+                 .domain = limits.domain,
+                 .type = {type, limits.modifier},
+                 .location = name.location});
+}
+
+bool ParameterTypes::stands_for_output(const PgQuery__Node& argument) const {
+  if (!NODE_IS(argument, PARAM_REF) || !variables.empty()) return false;
+  const auto index = static_cast<std::size_t>(argument.param_ref->number) - 1;
+  return index < types.size() && types[index] == TypeId::kVoid;
 }
 
 void ParameterTypes::name_variables(const PgQuery__Node& statement, const VariableUses& named) {
   if (named.uses.empty()) return;
   conflict = named.conflict;
-  variable_modifiers.assign(named.modifiers.begin(), named.modifiers.end());
-  variable_modifiers.resize(types.size(), -1);
+  variable_limits.assign(named.limits.begin(), named.limits.end());
   const auto add_use = [&](const auto* name) {
     const auto use = std::ranges::lower_bound(named.uses, name->location, {}, &VariableUse::location);
     if (use != named.uses.end() && use->location == name->location) variables[name] = use->parameter;

@@ -38,12 +38,19 @@ struct ParameterTypes {
 
   // A literal such as 'now' is read when its statement is prepared, so nobody else may have that statement.
   [[nodiscard]] bool names_the_present() const;
+  [[nodiscard]] VariableLimits limits_of(std::size_t index) const {
+    return index < variable_limits.size() ? variable_limits[index] : VariableLimits();
+  }
+  // JDBC passes a parameter of type void for each result of a call.
+  [[nodiscard]] bool stands_for_output(const PgQuery__Node& argument) const;
   void name_variables(const PgQuery__Node& statement, const VariableUses& named);
 
   std::vector<TypeId> types;  // kUnknown where the client gave none; binding fills those in.
   bool may_grow = false;      // True for a Parse message; otherwise a $n past the end is 42P02.
   std::map<std::size_t, NamedType> domains;  // Of those whose type is a domain's base.
   std::set<std::size_t> passed_untyped;      // Those that a function read before they had a type.
+  std::set<std::size_t> untyped_in_windows;  // Those of them that it read in a window's definition.
+  std::set<std::size_t> compared_rows;       // Those that got their type from a comparison with a row.
   // If set, what its dates and times meant when the statement was prepared. No later SET changes that.
   std::optional<std::map<std::pair<TypeId, std::string>, OwnedValue>> literals;
 
@@ -56,7 +63,7 @@ struct ParameterTypes {
   std::vector<ExprPtr>* folded = nullptr;  // If set, it gets each expression before and after folding.
   // In a function: the parameter that each ColumnRef or ParamRef of a variable stands for.
   std::map<const void*, std::uint32_t> variables;
-  std::vector<std::int32_t> variable_modifiers;
+  std::vector<VariableLimits> variable_limits;
   NameConflict conflict = NameConflict::kError;
 };
 

@@ -2,6 +2,8 @@
 #include <algorithm>
 
 #include <ranges>
+#include "sql/catalog/partitions.h"
+#include "sql/exec/runtime.h"
 #include "sql/expr/binder.h"
 #include "sql/expr/composites.h"
 #include "sql/expr/function.h"
@@ -130,6 +132,10 @@ ExprPtr ExprBinder::coerce_unknown(const Expr& expr, Type type) {
     plain.collated = false;
     return collated(*coerce_unknown(plain, type), expr.type.collation);
   }
+  if (expr.kind == ExprKind::kParameter && environment_.reads_row_to_compare && holds_composites(type.id)) {
+    if (!parameters_.lifted.empty()) throw unsupported("a row that varies, in a comparison", expr.location);
+    parameters_.compared_rows.insert(expr.index);
+  }
   if (expr.kind == ExprKind::kParameter) return infer_parameter(expr, {type});
   if (expr.kind != ExprKind::kConstant) throw unsupported("a column of unknown type", expr.location);
   // Only an interval is read differently under a modifier; the others get theirs from a cast.
@@ -144,6 +150,7 @@ ExprPtr ExprBinder::coerce_unknown(const Expr& expr, Type type) {
       const auto found = known.find(key);
       return (found != known.end() ? found : known.emplace(key, OwnedValue(read())).first)->second.get();
     };
+    if (environment_.reads_row_to_compare) (void)read();  // An assignment may have read it first.
     const Value value =
         parameters_.literals && depends_on_settings(type.id) ? read_once(*parameters_.literals) : read();
     if (value.has_bytes()) environment_.grow_plan(std::ssize(value.as_bytes()));
@@ -177,6 +184,10 @@ std::optional<ExprPtr> ExprBinder::try_coerce(const ExprPtr& expr, Type type, Co
     return source;
   if (is_explicit && type.id == kBit && (source->type.id == kInt4 || source->type.id == kInt8))
     source = bind_function("bit", {source, make_constant(kInt4, Value::integer(type.modifier))});
+  // A partition has its parent's columns, in the same order.
+  if (source->type.oid() >= kFirstRowType &&
+      is_row_of_partition(environment_.catalog(), source->type.id, type.id))
+    source = finish({.kind = ExprKind::kCast, .type = kRecord, .args = {source}});
   if (!can_cast(source->type.id, type.id, coercion)) return std::nullopt;
   if (function_name(*source) == kMakeRow && is_composite(type.id) && type.id != kRecord)
     return coerce_fields(*source, type.id, coercion);
@@ -289,6 +300,7 @@ ExprPtr ExprBinder::bind_function(std::string_view name, std::vector<ExprPtr> ar
   if (const Function* of_rows =
           args.size() == 2 ? composite_comparison(name, args[0]->type.id, args[1]->type.id) : nullptr) {
     // Literals take their types from the other side.
+    const Override compared(environment_.reads_row_to_compare, true);
     for (const std::size_t i : {0U, 1U}) {
       const TypeId other = args[1 - i]->type.id;
       if (args[i]->type.id == kUnknown) {
@@ -317,6 +329,7 @@ ExprPtr ExprBinder::bind_any(ExprKind kind, std::string_view name, const ExprPtr
   const std::array given = {left->type.id, info_of(array->type.id).element};
   const auto operand = [](Type type) { return finish({.kind = ExprKind::kOperand, .type = type}); };
   if (!is_array(given[0]) && composite_comparison(name, given[0], given[1]) != nullptr) {
+    const Override compared(environment_.reads_row_to_compare, true);
     const ExprPtr list = given[1] == kUnknown ? coerce(array, array_of(given[0])) : array;
     const ExprPtr element = operand(info_of(list->type.id).element);
     const ExprPtr test = bind_operator(name, left, element, location);

@@ -69,7 +69,7 @@ std::vector<CompositeField> require_fields(const Expr& row, Environment& environ
 FieldValue record_field(std::string_view name, const Expr& expr, Value value) {
   const bool has_domain = function_name(expr) == kDomainCheck;
   return {name, expr.type.id, value, expr.type.modifier,
-          has_domain ? static_cast<Oid>(expr.args[1]->constant.get().as_integer()) : 0};
+          has_domain ? static_cast<Oid>(expr.args[1]->constant.get().as_integer()) : expr.domain};
 }
 
 ExprPtr make_row(TypeId type, const RowFields& row, int location) {

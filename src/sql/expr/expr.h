@@ -88,6 +88,7 @@ struct Expr {
   std::uint16_t depth = 1;  // Of the whole subtree.
   std::uint32_t index = 0;
   std::uint32_t repeats = 0;  // kSubquery: it is written like that whose `index` is so much less.
+  Oid domain = 0;             // kParameter: that of the variable that it stands for.
   Type type;
   int location = -1;
   std::vector<ExprPtr> args;

@@ -14,10 +14,18 @@ struct VariableUse {
   std::uint32_t parameter;  // Its type is void if it stands for a field that the record lacks.
 };
 
+// What a variable's value is known to obey.
+struct VariableLimits {
+  std::int32_t modifier = -1;
+  std::uint32_t domain = 0;
+
+  bool operator==(const VariableLimits&) const = default;
+};
+
 struct VariableUses {
   std::span<const VariableUse> uses;  // By location.
   NameConflict conflict = NameConflict::kError;
-  std::span<const std::int32_t> modifiers;  // By parameter. The values obey them.
+  std::span<const VariableLimits> limits;  // By parameter.
 };
 
 }  // namespace tideline::sql

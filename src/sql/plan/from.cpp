@@ -222,8 +222,12 @@ class FromBinder {
       // An inner join shows the side that needs no cast.
       if (join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER &&
           from_left.merged.value_or(from_left.description().type) != merged.merged &&
-          from_right.merged.value_or(from_right.description().type) == merged.merged)
+          from_right.merged.value_or(from_right.description().type) == merged.merged) {
         merged = {from_right.relation, from_right.column, merged.merged};
+        // Views of 0.5.0 showed the left side, and may group by that. They must still work, and load.
+        if (scope_.planning.view != nullptr || scope_.planning.defines_view)
+          scope_.left_sides[static_cast<Slot>(merged.relation->first + merged.column)] = sides[0];
+      }
       if (!full_join) continue;
       full.merged.push_back(
           finish({.kind = ExprKind::kCoalesce, .type = *merged.merged, .args = {sides[0], sides[1]}}));

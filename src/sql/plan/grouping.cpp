@@ -63,7 +63,12 @@ ExprPtr Grouping::replace(const ExprPtr& node) {
   }
   if (function_name(*node) == kGroupingCall) return grouping_bits(*node);
   if (node->kind == ExprKind::kAggregate) return add_aggregate(node);
-  if (is_plain_column(*node)) require_grouped(node->index, node->location);
+  if (is_plain_column(*node)) {
+    const auto left = scope_.left_sides.find(node->index);
+    if (left != scope_.left_sides.end() && !has_grouped_primary_key(*scope_.relation_of(node->index)))
+      return translate(left->second);
+    require_grouped(node->index, node->location);
+  }
   if (node->kind == ExprKind::kSubquery) {
     for (const Slot slot : scope_.planning.execution.subqueries[node->index]->references().slots) {
       require_grouped(slot, node->location);
@@ -116,7 +121,11 @@ ExprPtr Grouping::add_aggregate(const ExprPtr& call) {
 ExprPtr Grouping::grouping_bits(const Expr& call) const {
   std::vector<Value> bits(sets_.size(), Value::integer(0));
   for (const ExprPtr& argument : call.args) {
-    const auto is_it = [&](const Assignment& key) { return same_expr(*key.value, *argument); };
+    // Of equal outputs it means the first in GROUP BY, which bind_groups() may have made to differ.
+    const auto is_it = [&](const Assignment& key) {
+      const bool is_set_apart = key.value->kind == ExprKind::kCoalesce && key.value->index != 0;
+      return same_expr(is_set_apart ? *key.value->args[0] : *key.value, *argument);
+    };
     const std::size_t key = std::ranges::find_if(keys_, is_it) - keys_.begin();
     if (key >= written_keys_) {
       throw SqlError(sqlstate::kGroupingError,
@@ -167,22 +176,34 @@ void Grouping::require_domains_grouped(const Expr& expr, std::span<const ExprPtr
 void Grouping::require_grouped(Slot slot, int location) {
   const Relation* relation = scope_.relation_of(slot);
   if (relation == nullptr || is_key(slot)) return;
-  require_primary_key(*relation, slot, location);
+  if (!equals_key_of_every_group(slot)) require_primary_key(*relation, slot, location);
   keys_.push_back({slot, make_column(relation->columns[slot - relation->first].type, slot)});
+}
+
+bool Grouping::equals_key_of_every_group(Slot slot) const {
+  const auto is_it = [&](const Expr& node) { return is_plain_column(node) && node.index == slot; };
+  return is_key_of_every_group(slot) || std::ranges::any_of(scope_.left_sides, [&](const auto& sides) {
+           return is_key_of_every_group(sides.first) && any_node(*sides.second, is_it);
+         });
+}
+
+bool Grouping::has_grouped_primary_key(const Relation& relation) const {
+  const Index* primary = relation.table != nullptr ? relation.table->primary_key() : nullptr;
+  return primary != nullptr && std::ranges::all_of(primary->parts, [&](const KeyPart& part) {
+           return equals_key_of_every_group(relation.first + part.column);
+         });
 }
 
 void Grouping::require_primary_key(const Relation& relation, Slot slot, int location) const {
   const OutputColumn& column = relation.columns[slot - relation.first];
-  const Index* primary = relation.table != nullptr ? relation.table->primary_key() : nullptr;
-  if (primary == nullptr || !std::ranges::all_of(primary->parts, [&](const KeyPart& part) {
-        return is_key_of_every_group(relation.first + part.column);
-      })) {
+  if (!has_grouped_primary_key(relation)) {
     throw SqlError(sqlstate::kGroupingError,
                    "column \"{}.{}\" must appear in the GROUP BY clause or be used in an aggregate function",
                    relation.name, column.name)
         .at(location);
   }
-  if (ViewRecorder* recorder = scope_.planning.view_recorder) recorder->record_grouping_key(*primary);
+  if (ViewRecorder* recorder = scope_.planning.view_recorder)
+    recorder->record_grouping_key(*relation.table->primary_key());
 }
 
 // When each aggregate is the min or max of an indexed column, one row for each is enough.

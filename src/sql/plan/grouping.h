@@ -26,6 +26,8 @@ class Grouping {
   ExprPtr with_text_keys(const Expr& node);
   ExprPtr add_aggregate(const ExprPtr& call);
   [[nodiscard]] ExprPtr grouping_bits(const Expr& call) const;
+  [[nodiscard]] bool equals_key_of_every_group(Slot slot) const;
+  [[nodiscard]] bool has_grouped_primary_key(const Relation& relation) const;
   void require_grouped(Slot slot, int location);
   void require_primary_key(const Relation& relation, Slot slot, int location) const;
   [[nodiscard]] bool is_key(Slot slot) const;

@@ -200,6 +200,7 @@ std::string QueryScope::heading_of(const Node& written, const Expr& bound) const
 
 Oid QueryScope::domain_of(const Expr& expr) const {
   if (expr.without_domain) return 0;
+  if (expr.kind == ExprKind::kParameter) return expr.domain;
   if (function_name(expr) == kDomainCheck) return static_cast<Oid>(expr.args[1]->constant.get().as_integer());
   if (expr.kind != ExprKind::kSubscript && function_name(expr) != "unnest")
     return domain_passed_on(expr, &OutputColumn::domain);

@@ -179,6 +179,8 @@ class QueryScope final : public Scope {
   NodeList window_definitions;
   bool has_aggregates = false;
   const QueryScope* read_by = nullptr;
+  // Where an inner join shows the right side of USING: by the slot of that, the left side in the same type.
+  std::map<Slot, ExprPtr> left_sides;
   std::map<Slot, ExprPtr> computed;  // For EXPLAIN.
 
  private:

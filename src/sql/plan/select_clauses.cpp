@@ -208,9 +208,12 @@ void SelectClauses::bind_groups() {
   });
   for (auto [key, target] : distinct) {
     // Equal outputs that are named apart are two keys: a set may have only one. So make them differ.
-    const auto is_equal = [&value = *key](const ExprPtr& each) { return same_expr(*each, value); };
+    // All else reads the first in the select list.
+    const auto is_earlier_equal = [&](const GroupKey& each) {
+      return each.target < target && same_expr(*each.value, *key);
+    };
     if (target && (!grouping_sets_.empty() || has_effects(slots_.execution, *key)) &&
-        std::ranges::any_of(group_keys_, is_equal)) {
+        std::ranges::any_of(distinct, is_earlier_equal)) {
       key = targets_[*target] = finish({.kind = ExprKind::kCoalesce,
                                         .index = static_cast<std::uint32_t>(*target + 1),
                                         .type = key->type,

@@ -111,8 +111,13 @@ Window bind_definition(QueryScope& scope, const PgQuery__WindowDef& over) {
         {scope.binder.resolve_unknown(scope.bind(node, {"window definitions", true})), order});
     require_comparable(window.keys.back().expr->type.id, "ordering");
   };
+  ParameterTypes& parameters = scope.planning.parameters;
+  const std::set<std::size_t> untyped_before = parameters.passed_untyped;
   for (const Node* node : NODES(over, partition_clause)) add_key(*node, {});
   for (const Node* node : NODES(over, order_clause)) add_key(*node->sort_by->node, key_order(*node->sort_by));
+  for (const std::size_t index : parameters.passed_untyped) {
+    if (!untyped_before.contains(index)) parameters.untyped_in_windows.insert(index);
+  }
 
   const auto has = [&](int option) { return (over.frame_options & option) != 0; };
   if (has(kGroups) && over.n_order_clause == 0)

@@ -151,19 +151,23 @@ FieldValue Activation::read(const Place& place) {
   return field == shape->end() ? missing : FieldValue{place.field, field->type.id, {}};
 }
 
-std::int32_t Activation::modifier_of(const Place& place, const FieldValue& held) const {
+VariableLimits Activation::limits_of(const Place& place, const FieldValue& held) const {
   const Variable& variable = program_.variables[place.variable];
   // An argument is not rounded when it is passed.
   if (place.field.empty())
-    return std::ranges::count(program_.arguments, place.variable) > 0 ? -1 : variable.type.type.modifier;
-  if (variable.fields.empty()) return held.modifier;
+    return {std::ranges::count(program_.arguments, place.variable) > 0 && variable.type.domain == 0
+                ? -1
+                : variable.type.type.modifier,
+            variable.type.domain};
+  if (variable.fields.empty()) return {held.modifier, held.domain};
   // A row of any other table may be older than that one's columns.
   const Oid definer = definer_of_row(variable.type.type.id);
   if (definer != program_.trigger_table && (!program_.meaning.has_catalog(runtime_.shared_catalog()) ||
                                             std::ranges::count(program_.arguments, place.variable) > 0))
-    return -1;
+    return {};
   const auto field = std::ranges::find(variable.fields, place.field, &CompositeField::name);
-  return field != variable.fields.end() && field->type.id == held.type ? field->type.modifier : -1;
+  if (field == variable.fields.end() || field->type.id != held.type) return {};
+  return {field->type.modifier, field->domain};
 }
 
 void Activation::charge(std::size_t more_bytes) {
@@ -299,12 +303,12 @@ void Activation::catch_up() {
 
 void Activation::gather(const Fragment& fragment) {
   types_.clear();
-  modifiers_.clear();
+  limits_.clear();
   values_.clear();
   for (const Place& place : fragment.parameters) {
     const FieldValue held = read(place);
     types_.push_back(static_cast<Oid>(held.type));
-    modifiers_.push_back(modifier_of(place, held));
+    limits_.push_back(limits_of(place, held));
     values_.push_back(held.value);
   }
   context_.parameters = values_.data();
@@ -316,7 +320,7 @@ const Formula* Activation::formula_of(const Fragment& fragment, TypeId wanted) {
   gather(fragment);
   const auto fits = [&](const Formula* formula) {
     return formula != nullptr && formula->wanted == wanted && std::ranges::equal(formula->types, types_) &&
-           std::ranges::equal(formula->modifiers, modifiers_);
+           std::ranges::equal(formula->limits, limits_);
   };
   const auto if_bound = [](const Formula& formula) { return formula.expr ? &formula : nullptr; };
   for (std::size_t i = 0; !own_meaning_ && i < fragment.formulas.size(); ++i) {
@@ -334,13 +338,12 @@ const Formula& Activation::bind(const Fragment& gathered, TypeId wanted) {
   ParameterTypes parameters;
   for (const Oid type : types_) parameters.types.push_back(TypeId{type});
   parameters.literals.emplace();
-  parameters.name_variables(statement,
-                            {gathered.uses, program_.conflict, {modifiers_.data(), modifiers_.size()}});
+  parameters.name_variables(statement, {gathered.uses, program_.conflict, {limits_.data(), limits_.size()}});
   FormulaScope scope;
   ExprBinder binder(scope, parameters, runtime_);
   auto formula = std::make_unique<Formula>();
   formula->types.assign(types_.begin(), types_.end());
-  formula->modifiers.assign(modifiers_.begin(), modifiers_.end());
+  formula->limits.assign(limits_.begin(), limits_.end());
   formula->wanted = wanted;
   try {
     if (gathered.is_call) {
@@ -416,7 +419,7 @@ NestedRequest Activation::request_for(const Fragment& gathered) const {
           .types = {types_.data(), types_.size()},
           .values = {values_.data(), values_.size()},
           .is_stable = !is_volatile(),
-          .variables = {gathered.uses, program_.conflict, {modifiers_.data(), modifiers_.size()}},
+          .variables = {gathered.uses, program_.conflict, {limits_.data(), limits_.size()}},
           .may_commit = may_commit_};
 }
 

@@ -36,8 +36,7 @@ class Activation {
 
   // activation.cpp: variables, expressions and statements. What they give lasts until the next step begins.
   [[nodiscard]] FieldValue read(const Place& place);
-  // One that the value is known to obey.
-  [[nodiscard]] std::int32_t modifier_of(const Place& place, const FieldValue& held) const;
+  [[nodiscard]] VariableLimits limits_of(const Place& place, const FieldValue& held) const;
   void note_catalog(VariableId variable);
   // A row has the columns that its table has now.
   [[nodiscard]] Value value_of(VariableId variable);
@@ -133,7 +132,7 @@ class Activation {
   EvalContext context_{&runtime_, &arena_};
   // The parameters of the fragment that was gathered last.
   Few<Oid> types_;
-  Few<std::int32_t> modifiers_;
+  Few<VariableLimits> limits_;
   Few<Value> values_;
   // Set once the program's own meaning no longer holds. Its shared formulas are then of no use.
   std::optional<Meaning> own_meaning_;

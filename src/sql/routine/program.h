@@ -25,7 +25,7 @@ struct Place {
 // A fragment that is one expression, bound for some types of its variables and of its result.
 struct Formula {
   std::vector<Oid> types;
-  std::vector<std::int32_t> modifiers;
+  std::vector<VariableLimits> limits;
   TypeId wanted = TypeId::kUnknown;
   ExprPtr expr;  // Null if it needs a whole statement after all, as an aggregate does.
   std::string heading;

@@ -93,6 +93,19 @@ constexpr int kBinaryCursor = 0x01;
 constexpr int kScrollCursor = 0x02;
 constexpr int kHeldCursor = 0x20;
 
+// PostgreSQL binds windows last, so there they know the types that later uses have given. False if none is
+// new.
+bool give_types_to_windows(const ParameterTypes& inferred, ParameterTypes& given) {
+  given.types.resize(inferred.types.size(), TypeId::kUnknown);
+  bool any_is_new = false;
+  for (const std::size_t index : inferred.untyped_in_windows) {
+    any_is_new =
+        std::exchange(given.types[index], inferred.types[index]) != inferred.types[index] || any_is_new;
+    if (inferred.domains.contains(index)) given.domains[index] = inferred.domains.at(index);
+  }
+  return any_is_new;
+}
+
 }  // namespace
 
 void Commands::add_statement(std::string_view name, std::shared_ptr<Prepared> prepared) {
@@ -135,10 +148,17 @@ void Commands::declare_parameters(Prepared& prepared, std::span<const Oid> types
 }
 
 std::unique_ptr<Plan> Commands::plan_to_describe(Prepared& prepared, Locks locks) {
-  for (const ParameterTypes given = prepared.parameters;; prepared.parameters = given) {
+  for (ParameterTypes given = prepared.parameters;; prepared.parameters = given) {
     if (!prepared.parameters.literals) prepared.parameters.literals.emplace();
     (void)runtime_.take_snapshot();
-    std::unique_ptr<Plan> plan = prepared.plan(runtime_);
+    std::unique_ptr<Plan> plan;
+    try {
+      plan = prepared.plan(runtime_);
+    } catch (const SqlError& error) {
+      if (error.state == sqlstate::kAmbiguousParameter && give_types_to_windows(prepared.parameters, given))
+        continue;
+      throw;
+    }
     prepared.keep_description(*plan);
     if (locks == Locks::kLeftToPortal || prepared.lock_as_described(runtime_)) return plan;
   }
@@ -466,8 +486,11 @@ void Commands::bind_arguments(Portal& portal, const PgQuery__ExecuteStmt& statem
   EvalContext context{&runtime_, &portal.arena, nullptr, portal.parameters.data()};
   std::vector<Value> values;
   for (std::size_t i = 0; i < types.size(); ++i) {
-    const ExprPtr argument = binder.assign(binder.bind(*statement.params[i]), target->parameters.declared(i),
-                                           fmt::format("${}", i + 1));
+    const ExprPtr written = binder.bind(*statement.params[i]);
+    const Override compared(runtime_.reads_row_to_compare, written->type.id == TypeId::kUnknown &&
+                                                               target->parameters.compared_rows.contains(i));
+    const ExprPtr argument =
+        binder.assign(written, target->parameters.declared(i), fmt::format("${}", i + 1));
     values.push_back(argument->evaluate(context).copy_to(portal.arena));
   }
   portal.parameters = std::move(values);

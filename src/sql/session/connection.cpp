@@ -434,9 +434,11 @@ void Connection::bind_portal(std::string_view name, std::string_view statement,
   if (!prepared->plannable) commands_.describe_again(portal);
   if (!name.empty()) portal.memory.add(types.size() * sizeof(Value) + result_formats.size_bytes());
   portal.formats.assign(result_formats.begin(), result_formats.end());
-  for (std::size_t i = 0; i < types.size(); ++i)
+  for (std::size_t i = 0; i < types.size(); ++i) {
+    const Override compared(runtime_.reads_row_to_compare, prepared->parameters.compared_rows.contains(i));
     portal.parameters.push_back(
         read_parameter(prepared->parameters.declared(i), parameters[i], runtime_, portal.arena));
+  }
   if (prepared->plannable) {
     error_text_ = prepared->script->text();
     portal.bind();

@@ -51,7 +51,8 @@ std::uint64_t fill_from_query(Runtime& runtime, Oid oid, bool replaces) try {
 
 // Nothing here needs these. They keep a script that works here working on PostgreSQL.
 void check_concurrent_refresh(const Table& table, const PgQuery__RefreshMatViewStmt& statement) {
-  if (table.unpopulated) throw unsupported("CONCURRENTLY, for a materialized view that is not populated,");
+  if (table.unpopulated)
+    throw unsupported_anywhere("CONCURRENTLY, for a materialized view that is not populated,");
   if (statement.skip_data != 0)
     throw SqlError(sqlstate::kSyntaxError, "CONCURRENTLY and WITH NO DATA options cannot be used together");
   const auto is_key = [](const Index& index) {

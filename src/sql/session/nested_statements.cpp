@@ -188,7 +188,7 @@ std::shared_ptr<Prepared> NestedStatements::prepare(const NestedRequest& request
   if (const std::span uses = request.variables.uses; !uses.empty() && !key.empty()) {
     key.append(1, '\0').append(bytes_of(request.variables.conflict));  // No text has a zero byte.
     key.append(reinterpret_cast<const char*>(uses.data()), uses.size_bytes());
-    for (const std::int32_t modifier : request.variables.modifiers) key.append(bytes_of(modifier));
+    for (const VariableLimits& limits : request.variables.limits) key.append(bytes_of(limits));
     key[0] = 'V';
   }
   std::shared_ptr<Prepared> prepared = shared_.find(key);

@@ -10,6 +10,7 @@ std::uint64_t fill_table(Runtime& runtime, Oid oid, Portal& rows) {
   execution.snapshot = runtime.take_snapshot();
   execution.catalog = runtime.shared_catalog();
   TableWriter writer(execution, *execution.catalog->tables.at(oid), Trigger::kInsert);
+  writer.take_null_in_domains();
   const auto flush = [&] {
     writer.flush([&](std::size_t, const txn::BatchWrite& write) { writer.insert_deferred(write); });
   };

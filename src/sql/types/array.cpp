@@ -1,6 +1,7 @@
 #include "sql/types/array.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <charconv>
 
 #include "sql/types/big_endian.h"
@@ -17,30 +18,57 @@ class ArrayParser {
 
   Value parse(Type element, const FormatContext& context, Arena& arena) {
     std::int32_t lower = 1;
-    std::optional<std::int32_t> upper;
-    if (take('[')) {
-      upper = bound();
-      if (take(':')) lower = std::exchange(*upper, bound());
+    Lengths declared;
+    while (take('[')) {
+      check_dimensions(declared.size() + 1);
+      std::int32_t upper = bound();
+      lower = take(':') ? std::exchange(upper, bound()) : 1;
       if (!take(']')) malformed();
-      if (take('[')) throw unsupported("an array of more than one dimension");
-      if (*upper < lower) throw SqlError("2202E", "upper bound cannot be less than lower bound");
-      if (!take('=')) malformed();
+      if (upper < lower) throw SqlError("2202E", "upper bound cannot be less than lower bound");
+      declared.push_back(std::int64_t{upper} - lower + 1);
     }
-    if (!take('{')) malformed();
+    if ((!declared.empty() && !take('=')) || !take('{')) malformed();
     ArrayBuilder elements(lower);
-    if (!take('}')) {
-      if (take('{')) throw unsupported("an array of more than one dimension");
-      do {  // NOLINT(*-avoid-do-while)
-        const std::optional<std::string> item = next_item();
-        elements.add(item ? parse_text(element, arena.copy(*item), context, arena) : Value());
-      } while (take(','));
-      if (!take('}')) malformed();
-    }
-    if (!rest_.empty() || (upper && std::int64_t{*upper} - lower + 1 != elements.size())) malformed();
+    const Lengths lengths = read_level(1, [&](const std::optional<std::string>& item) {
+      elements.add(item ? parse_text(element, arena.copy(*item), context, arena) : Value());
+    });
+    if (!rest_.empty() || (!declared.empty() && declared != lengths)) malformed();
+    // Only now, since a handler may catch bad input, and not this.
+    if (lengths.size() > 1) throw unsupported("an array of more than one dimension");
     return elements.finish(arena);
   }
 
  private:
+  static constexpr std::size_t kMostDimensions = 6;  // In PostgreSQL.
+  using Lengths = boost::container::static_vector<std::int64_t, kMostDimensions>;
+
+  static void check_dimensions(std::size_t count) {
+    if (count > kMostDimensions)
+      throw SqlError(sqlstate::kLimitExceeded, "number of array dimensions exceeds the maximum allowed ({})",
+                     kMostDimensions);
+  }
+
+  // After its opening brace.
+  Lengths read_level(std::size_t depth, const auto& add) {
+    check_dimensions(depth);
+    if (take('}')) return {0};
+    std::int64_t count = 0;
+    Lengths lengths;
+    do {  // NOLINT(*-avoid-do-while)
+      Lengths inner;
+      if (take('{')) {
+        inner = read_level(depth + 1, add);
+      } else {
+        add(next_item());
+      }
+      if (++count > 1 && inner != lengths) malformed();
+      lengths = inner;
+    } while (take(','));
+    if (!take('}')) malformed();
+    lengths.insert(lengths.begin(), count);
+    return lengths;
+  }
+
   [[noreturn]] void malformed() const {
     throw SqlError(sqlstate::kInvalidTextRepresentation, "malformed array literal: \"{}\"", text_);
   }

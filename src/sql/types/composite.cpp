@@ -27,11 +27,29 @@ int depth_of(TypeId type, Value value) {
 }
 
 std::vector<CompositeField> fields_to_read(TypeId type, const FormatContext& context) {
-  if (type == TypeId::kRecord) throw unsupported("input of an anonymous composite type");
+  if (type == TypeId::kRecord) throw unsupported_anywhere("input of an anonymous composite type");
   std::vector<CompositeField> fields = context.fields_of_type(type);
   if (std::ranges::any_of(fields, [](const CompositeField& field) { return field.domain != 0; }))
     throw unsupported("input of a composite type that has a field of a domain").with_hint("Use ROW(...).");
   return fields;
+}
+
+std::vector<CompositeField> fields_with_domains(TypeId type, const FormatContext& context) try {
+  if (type == TypeId::kRecord) return {};
+  std::vector<CompositeField> fields = context.fields_of_type(type);
+  std::erase_if(fields, [](const CompositeField& field) { return field.domain == 0; });
+  return fields;
+} catch (const SqlError&) {
+  return {};  // A held cursor's rows outlive their type.
+}
+
+Value read_field(Type type, const FormatContext& context, const auto& read_as) {
+  const Value value = read_as(type);
+  if (context.reads_row_to_compare && type.modifier >= 0 && compare(type.id, value, read_as(type.id)) != 0) {
+    throw unsupported_anywhere("comparing a row with a value that has no type, and that its type would round")
+        .with_hint("Use ROW(...), or cast the value.");
+  }
+  return value;
 }
 
 // Takes a field off the front, up to the comma or the parenthesis that ends it. Nothing stands for NULL.
@@ -132,8 +150,10 @@ Value parse_composite_text(TypeId type, std::string_view text, const FormatConte
     if (!rest.starts_with(&field == fields.data() ? '(' : ',')) throw malformed();
     rest.remove_prefix(1);
     const std::optional<std::string> written = take_field(rest);
-    row.add({field.name, field.type.id,
-             written ? parse_text(field.type, arena.copy(*written), context, arena) : Value()});
+    const auto read_as = [&](Type as) {
+      return parse_text(as, arena.copy(written.value_or("")), context, arena);
+    };
+    row.add({field.name, field.type.id, written ? read_field(field.type, context, read_as) : Value()});
   }
   if (rest != (fields.empty() ? "()" : ")")) throw malformed();
   return row.finish(arena);
@@ -149,8 +169,10 @@ Value parse_composite_binary(TypeId type, ByteView bytes, const FormatContext& c
     if (contradicts(in.get<Oid>(), field.type))
       throw SqlError(sqlstate::kDatatypeMismatch, "binary data has the wrong type for column {}", field.name);
     const auto size = in.get<std::uint32_t>();
-    row.add({field.name, field.type.id,
-             size == UINT32_MAX ? Value() : parse_binary(field.type, in.take(size), context, arena)});
+    const ByteView sent = in.take(size == UINT32_MAX ? 0 : size);
+    const auto read_as = [&](Type as) { return parse_binary(as, sent, context, arena); };
+    row.add(
+        {field.name, field.type.id, size == UINT32_MAX ? Value() : read_field(field.type, context, read_as)});
   }
   in.expect_end();
   return row.finish(arena);
@@ -173,13 +195,17 @@ void write_composite_text(Value row, const FormatContext& context, Bytes& out) {
   out += ')';
 }
 
-void write_composite_binary(Value row, const FormatContext& context, Bytes& out) {
+void write_composite_binary(TypeId type, Value row, const FormatContext& context, Bytes& out) {
+  const std::vector<CompositeField> of_domains = fields_with_domains(type, context);
   CompositeReader fields(row);
   put_big_endian(static_cast<std::uint32_t>(fields.size()), out);
   for (Bytes bytes; !fields.done(); bytes.clear()) {
     const FieldValue field = fields.next();
     if (!field.value.is_null()) write_binary(field.type, field.value, context, bytes);
-    put_big_endian(static_cast<Oid>(field.type), out);
+    // Drivers compare it with what the catalog says.
+    const auto declared = std::ranges::find(of_domains, field.name, &CompositeField::name);
+    const bool has_domain = declared != of_domains.end() && declared->type.id == field.type;
+    put_big_endian(has_domain ? declared->domain : static_cast<Oid>(field.type), out);
     put_big_endian(field.value.is_null() ? UINT32_MAX : static_cast<std::uint32_t>(bytes.size()), out);
     out += bytes;
   }

@@ -65,6 +65,6 @@ class CompositeReader {
 [[nodiscard]] Value parse_composite_binary(TypeId type, ByteView bytes, const FormatContext& context,
                                            Arena& arena);
 void write_composite_text(Value row, const FormatContext& context, Bytes& out);
-void write_composite_binary(Value row, const FormatContext& context, Bytes& out);
+void write_composite_binary(TypeId type, Value row, const FormatContext& context, Bytes& out);
 
 }  // namespace tideline::sql

@@ -57,6 +57,7 @@ class DatetimeParser {
   explicit DatetimeParser(const FormatContext& context) : context_(context) {}
 
   void read(const std::vector<Field>& fields) {
+    has_only_words_ = std::ranges::count(fields, FieldKind::kWord, &Field::kind) == std::ssize(fields);
     for (const Field& field : fields) {
       const bool time_expected = std::exchange(after_t_, false);
       if (time_expected && (field.kind == FieldKind::kWord || field.kind == FieldKind::kSigned))
@@ -280,6 +281,7 @@ class DatetimeParser {
       claim(kEra);
       before_christ_ = text == "bc";
     } else if (text == "j" || text == "jd" || text == "julian" || text == "dst") {
+      if (has_only_words_) throw DatetimeFault::kSyntax;
       throw unsupported(fmt::format("\"{}\" in a date", text));
     } else if (context_.time_zone.abbreviation_offset(text, 0, TimeZone::Reading::kUtc)) {
       claim(kZone);
@@ -325,6 +327,7 @@ class DatetimeParser {
   bool before_christ_ = false;
   bool afternoon_ = false;
   bool after_t_ = false;
+  bool has_only_words_ = false;
   bool overflows_ = false;  // The minutes or seconds of HHMMSS. A timestamp carries them over.
 };
 

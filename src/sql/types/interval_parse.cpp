@@ -171,6 +171,7 @@ Interval parse_iso_8601(std::string_view text) {
     if (!(std::abs(amount) <= 1e15)) throw DatetimeFault::kFieldRange;
     text = {end, text.end()};
     if (text.empty() || text[0] == (in_time ? ':' : '-') || text[0] == 'T') {
+      if (text.find_first_not_of("0123456789.-:TeE") != std::string_view::npos) throw DatetimeFault::kSyntax;
       throw unsupported("ISO 8601's alternative format for intervals");
     }
     const std::size_t unit = std::string_view(in_time ? "HMS" : "YMWD").find(text[0]);

@@ -378,7 +378,7 @@ void write_binary(TypeId type, Value value, const FormatContext& context, Bytes&
     case Representation::kArray:
       return write_array_binary(info.element, value, context, out);
     case Representation::kComposite:
-      return write_composite_binary(value, context, out);
+      return write_composite_binary(type, value, context, out);
     default:
       refuse_tid(type);
       if (is_bits(type)) return write_bits_binary(value, out);

@@ -43,6 +43,7 @@ class FormatContext {
   DateField first_in_date = DateField::kMonth;  // Where the text leaves that open, as in 01/02/03.
   bool date_order_is_chosen = false;            // By the session, so that such a text is not in doubt.
   bool iso_intervals = false;
+  bool reads_row_to_compare = false;  // Then a field that its type would round is refused.
   int extra_float_digits = 1;
   std::int64_t transaction_time = 0;  // See timestamp_of().
 };

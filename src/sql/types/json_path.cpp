@@ -190,8 +190,15 @@ class PathParser {
     const std::string key = name();
     if (!take("(")) return apply(node, kMember, key);
     const bool is_size = lowercase(key) == R"("size")";
-    if (!is_size && lowercase(key) != R"("type")")
-      throw unsupported(fmt::format("the method {} in a jsonpath", key));
+    if (!is_size && lowercase(key) != R"("type")") {
+      constexpr std::string_view kOthers =
+          R"("abs" "bigint" "boolean" "ceiling" "date" "datetime" "decimal" )"
+          R"("double" "floor" "integer" "keyvalue" "number" "string" "time" )"
+          R"("time_tz" "timestamp" "timestamp_tz")";
+      if (kOthers.contains(lowercase(key)))
+        throw unsupported(fmt::format("the method {} in a jsonpath", key));
+      throw SqlError(sqlstate::kSyntaxError, "a jsonpath has no method {}", key);
+    }
     expect(")");
     apply(node, is_size ? kSize : kType, is_size ? "size()" : "type()");
   }

@@ -105,7 +105,8 @@ std::string NetworkAddress::to_string(bool with_mask) const {
 NetworkAddress parse_network(TypeId type, std::string_view text) {
   const std::optional<NetworkAddress> value = parse_address(type, text);
   if (value) return checked(type, *value, sqlstate::kInvalidTextRepresentation);
-  if (type == TypeId::kCidr && lowercase(text.substr(0, 2)) == "0x")
+  if (type == TypeId::kCidr && lowercase(text.substr(0, 2)) == "0x" && text.size() > 2 &&
+      text.find_first_not_of("0123456789abcdefABCDEF/", 2) == std::string_view::npos)
     throw unsupported("a cidr in hexadecimal");
   throw invalid_input(info_of(type).name, text);
 }

@@ -126,6 +126,14 @@ Value whole_object(const Call& call) {
 }  // namespace
 
 void add_json_sets(FunctionTable& table) {
+  // PostgreSQL ignores the third argument.
+  table.add("json_populate_record", {kAnyElement, kJson, kBool}, kAnyElement, populate_record)
+      .stable()
+      .taking_nulls();
+  table.add("json_populate_recordset", {kAnyElement, kJson, kBool}, kAnyElement)
+      .stable()
+      .taking_nulls()
+      .open = populate_records;
   for (const TypeId type : {kJson, kJsonb}) {
     const bool plain = type == kJson;
     const Function listed{.name = "",

@@ -18,6 +18,26 @@ SqlError invalid_regex(std::string_view why) {
   return {sqlstate::kInvalidRegularExpression, "invalid regular expression: {}", why};
 }
 
+// For the start of `rest`, which is unknown here. Throws if PostgreSQL does not know it either.
+void check_foreign_syntax(std::string_view before, std::string_view rest) {
+  const auto is_among = [&](std::size_t at, std::string_view all) {
+    return at < rest.size() && all.contains(rest[at]);
+  };
+  if (rest[0] == '\\') {
+    const std::size_t hex_digits =
+        std::min(rest.find_first_not_of("0123456789abcdefABCDEF", 2), rest.size()) - 2;
+    if ((is_letter(rest[1]) && !is_among(1, "abBcefuUvxAmMyYZ")) || (rest[1] == 'x' && hex_digits < 1) ||
+        (rest[1] == 'u' && hex_digits < 4) || (rest[1] == 'U' && hex_digits < 8))
+      throw invalid_regex("invalid escape \\ sequence");
+    if (is_among(1, "123456789") && !is_among(2, "0123456789") && !before.contains(')'))
+      throw invalid_regex("invalid backreference number");
+  }
+  if (before.contains('[')) return;  // In brackets the others are plain characters.
+  if ((rest.starts_with("(?") && !is_among(2, before.empty() ? "=!<#bceimnpqstwx" : "=!<#")) ||
+      (rest.starts_with("***") && !(before.empty() && is_among(3, ":="))))
+    throw invalid_regex("quantifier operand invalid");
+}
+
 void refuse_dialect(std::string_view pattern) {
   for (std::size_t at = 0; at < pattern.size(); ++at) {
     const std::string_view rest = pattern.substr(at);
@@ -27,6 +47,7 @@ void refuse_dialect(std::string_view pattern) {
         (rest.starts_with("(?") && !rest.starts_with("(?:")) || rest.starts_with("***") ||
         rest.starts_with("[.") || rest.starts_with("[=") || rest.starts_with("[:<") ||
         rest.starts_with("[:>")) {
+      check_foreign_syntax(pattern.substr(0, at), rest);
       throw unsupported(fmt::format("\"{}\" in a regular expression", first_characters(rest, 3)));
     }
     if (escape) ++at;

@@ -112,7 +112,7 @@ Value date_bin(const Call& call) {
   if (!is_finite_timestamp(call.integer(1))) return call[1];
   if (!is_finite_timestamp(call.integer(2))) throw overflow("origin");
   if (stride.infinite_sign() != 0) throw overflow("stride");
-  if (stride.months != 0) throw unsupported("binning into intervals with months or years");
+  if (stride.months != 0) throw unsupported_anywhere("binning into intervals with months or years");
   const Int128 distance = Int128{call.integer(1)} - call.integer(2);
   if (stride.span() <= 0 || !fits<std::int64_t>(stride.span()) || !fits<std::int64_t>(distance))
     throw overflow("stride");

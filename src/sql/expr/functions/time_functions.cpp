@@ -100,7 +100,8 @@ void refuse_unit(const Call& call) {
                   function_name(call.expr) == "date_trunc" ? "" : "epoch dow doy isodow isoyear julian j ");
   const std::string unit = lowercase(call.text(0));
   if (find_time_unit(unit) || other_units.contains(" " + unit + " ")) {
-    throw unsupported(fmt::format("unit \"{}\" for this value of type {}", unit, type_name(call.type_of(1))));
+    throw unsupported_anywhere(
+        fmt::format("unit \"{}\" for this value of type {}", unit, type_name(call.type_of(1))));
   }
   throw SqlError(sqlstate::kInvalidParameterValue, "unit \"{}\" not recognized for type {}", unit,
                  type_name(call.type_of(1)));

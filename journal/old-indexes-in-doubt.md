@@ -1,0 +1,16 @@
+# Old indexes are doubted, and then settled by the primary
+
+Four fixes changed what an immutable expression gives. Tests that upgrade from 0.5.0 showed missed rows, duplicates and `XX001`. The options were weighed against the code, and only the last was built.
+
+| Option | Outcome |
+|---|---|
+| Undo the fixes | Brings back unmasked card numbers and unrounded amounts |
+| Keep the old meaning for old indexes | A query and an index would disagree on one function, so the index could never be read. The lexer, the patterns and PL/pgSQL would each keep two behaviours |
+| Rebuild before the node takes writes | One large table would hold up the whole shard |
+| Rebuild every index that calls a function | Stops writers for indexes that are nearly all right |
+| Check all while writes go on | A unique index whose meaning has changed admits duplicates meanwhile |
+| Doubt by the words of the bodies, in two grades | Chosen. Writers wait only where the meaning may have changed |
+
+The mark of a settled index lies where 0.5.0 ignores it, so that the upgrade can go node by node. If 0.5.0 leads again afterwards and writes such a table, its entries are old ones under a valid mark.
+
+The malformed bound `{1, 2}` went the other way, since it now is an error and has no new meaning. Loading escapes it, so it stays text, and no new definition may have one.

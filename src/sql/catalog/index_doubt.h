@@ -1,0 +1,14 @@
+// Release 0.6.0 corrected the results of a few immutable expressions. An older index that may use one is in
+// doubt until a primary has settled it: see session/old_indexes.h.
+#pragma once
+
+#include "sql/catalog/schema.h"
+
+namespace tideline::sql {
+
+// Whether a new index must be marked as such, so as not to be doubted.
+[[nodiscard]] bool needs_vouching(const Catalog& catalog, const Index& index);
+// Sets Index::doubt, once the table's expressions are bound.
+void find_doubts(Table& table, const Catalog& catalog);
+
+}  // namespace tideline::sql

@@ -1,0 +1,136 @@
+#include "sql/ddl/later_overloads.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "sql/catalog/polymorphism.h"
+#include "sql/catalog/stored_expressions.h"
+#include "sql/ddl/index_needs.h"
+#include "sql/plan/view_recorder.h"
+#include "sql/plan/view_text.h"
+#include "sql/system/objects.h"
+
+namespace tideline::sql {
+namespace {
+
+bool takes_many_types(const Routine& routine) {
+  return is_polymorphic(routine) ||
+         std::ranges::any_of(routine.arguments(), [](const RoutineParameter* each) {
+           const TypeId type = each->type.type.id;
+           return each->mode == ParameterMode::kVariadic || type == TypeId::kRecord || type == kRecordArray;
+         });
+}
+
+std::vector<Oid> calls_of(const View& view) {
+  std::vector<Oid> calls;
+  for (const Mention& mention : view.mentions) {
+    if (mention.kind == Mention::Kind::kRoutine) calls.push_back(mention.oid);
+  }
+  return calls;
+}
+
+// Binds definitions as the load of a dump would.
+class TrialLoad {
+ public:
+  TrialLoad(Runtime& runtime, Oid called) : runtime_(runtime), called_(called) {}
+
+  bool keeps_calls(const View& view) {
+    const Script dumped(view_definition(view, runtime_), runtime_.memory);
+    const Node& query = *dumped.statements()[0];
+    ViewRecorder recorder(runtime_, dumped.text(), dumped.text());
+    Execution execution(runtime_);
+    execution.catalog = runtime_.shared_catalog();
+    (void)bind_select({.execution = execution,
+                       .parameters = no_parameters_,
+                       .is_top = false,
+                       .owner = runtime_.role_oid,
+                       .defines_view = true,
+                       .view_recorder = &recorder},
+                      *query.select_stmt, nullptr);
+    View loaded;
+    recorder.fill(loaded, query);
+    return calls_of(loaded) == calls_of(view);
+  }
+
+  bool keeps_calls(const Table& table) {
+    return std::ranges::all_of(expressions_of(table),
+                               [&](const StoredExpr* expr) { return keeps_calls(*expr->bound); });
+  }
+
+  bool keeps_calls(const Routine& routine) {
+    return std::ranges::all_of(routine.parameters, [&](const RoutineParameter& each) {
+      return each.default_text.empty() || each.default_text == "NULL" ||
+             keeps_calls(*bind_stored(each.default_text, each.type.type, runtime_.catalog()));
+    });
+  }
+
+ private:
+  bool keeps_calls(const Expr& root) {
+    return !any_node(root, [&](const Expr& node) {
+      if (!calls_routine(node) || node.index != called_) return false;
+      Expr call = node;
+      for (ExprPtr& argument : call.args) argument = make_constant(argument->type.id, {});
+      const ParsedExpression dumped(deparse(call, {}, false, &runtime_));
+      Scope no_names;
+      return ExprBinder(no_names, no_parameters_, runtime_).bind(dumped.node())->index != called_;
+    });
+  }
+
+  Runtime& runtime_;
+  Oid called_;
+  ParameterTypes no_parameters_;
+};
+
+void require_same_calls(SchemaChange& change, const auto& user, const Routine& called) {
+  Runtime& runtime = change.runtime;
+  if (runtime.take_snapshot().catalog_version() != change.catalog().version && runtime.mode.repeatable())
+    throw definition_conflict();
+  const ActingRole acting(runtime, listing_of(runtime.catalog()).system_owner);
+  const std::size_t settings = runtime.settings.mark();
+  runtime.settings.set("search_path", "pg_catalog", true);
+  bool keeps_calls = false;
+  try {
+    keeps_calls = TrialLoad(runtime, called.oid).keeps_calls(user);
+  } catch (SqlError& error) {
+    error.location = -1;  // It is not in the client's text.
+    if (!error.state.starts_with("42") && !error.state.starts_with("22")) throw;
+  }
+  runtime.settings.roll_back_to(settings);
+  if (keeps_calls) return;
+  throw unsupported(fmt::format("an overload of {} that {} would call once it is loaded from a dump",
+                                called.name, user.name))
+      .with_hint("Give the function another name, or drop what calls the older one first.");
+}
+
+}  // namespace
+
+void require_calls_keep_their_functions(SchemaChange& change, const Catalog& seen,
+                                        const std::set<Oid>& changed, const std::set<Oid>& relied_on) {
+  for (const Oid oid : relied_on) {
+    const Routine* routine = find_routine(seen, oid);
+    if (routine != nullptr && takes_many_types(*routine)) hold_function_name(change, routine->name);
+  }
+  const Catalog& catalog = change.catalog();
+  for (const auto& [oid, newcomer] : catalog.routines) {
+    const Routine* before = find_routine(seen, oid);
+    if (before != nullptr && before->schema == newcomer->schema && before->name == newcomer->name) continue;
+    const auto [first, end] = catalog.routine_names.equal_range({newcomer->schema, newcomer->name});
+    if (std::next(first) == end) continue;
+    const bool is_own = changed.contains(oid);
+    for (const Routine* called : std::views::values(std::ranges::subrange(first, end))) {
+      if (!takes_many_types(*called)) continue;
+      const auto check = [&](const auto& users) {
+        for (const auto& [its_oid, user] : users) {
+          if ((is_own || changed.contains(its_oid)) && types_used_by(*user).contains(called->oid) &&
+              !schema_name(catalog, user->schema).starts_with(kTemporarySchemaAlias))
+            require_same_calls(change, *user, *called);
+        }
+      };
+      check(catalog.views);
+      check(catalog.tables);
+      check(catalog.routines);
+    }
+  }
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,13 @@
+// A dump names a function by its name and arguments alone. No cast picks a polymorphic or variadic one over
+// an overload that fits better, so such an overload may not come to exist.
+#pragma once
+
+#include "sql/ddl/schema_change.h"
+
+namespace tideline::sql {
+
+// At the end of a statement that began under `seen`. Throws 0A000 if a stored call would now load as another.
+void require_calls_keep_their_functions(SchemaChange& change, const Catalog& seen,
+                                        const std::set<Oid>& changed, const std::set<Oid>& relied_on);
+
+}  // namespace tideline::sql

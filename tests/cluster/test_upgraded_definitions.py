@@ -1,0 +1,139 @@
+"""Indexes, checks, views and grants that an earlier release stored."""
+
+import psycopg
+import pytest
+from harness import connect, eventually, running_release
+
+
+def state_of(shard, text):
+    """The SQLSTATE of its error, or None."""
+    with connect(shard.conninfo(), autocommit=True) as session:
+        try:
+            session.execute(text)
+        except psycopg.Error as error:
+            if error.sqlstate is None:
+                raise
+            return error.sqlstate
+    return None
+
+
+def state_after_retries(shard, text):
+    states = []
+
+    def has_ended():
+        states.append(state_of(shard, text))
+        return states[-1] != "40001"
+
+    eventually("the index is settled", has_ended)
+    return states[-1]
+
+
+def upgraded(new_shard, schema, release="0.5.0"):
+    with running_release(release):
+        shard = new_shard().up(standbys=0)
+        shard.sql(schema)
+        shard.run("cluster", "stop", "n1")
+    shard.run("cluster", "start", "n1")
+    shard.primary()
+    return shard
+
+
+def reads_index(shard, condition):
+    with connect(shard.conninfo(), autocommit=True) as session:
+        session.execute("SET enable_seqscan = off")
+        return "by_key" in str(session.execute(f"EXPLAIN SELECT * FROM t WHERE {condition}").fetchall())
+
+
+def is_valid(shard):
+    return shard.sql("SELECT indisvalid FROM pg_index WHERE indexrelid = 'by_key'::regclass") == [(True,)]
+
+
+@pytest.mark.parametrize("key", [r"regexp_replace(x, '\d{06}', '*')", "trimmed(x)", "third(amount)"])
+def test_an_index_whose_expression_was_corrected_is_rebuilt_once(new_shard, key):
+    insert = "INSERT INTO t VALUES ('123456 ivanov', 100)"
+    schema = rf"""CREATE TABLE t (x text, amount numeric);
+        CREATE FUNCTION trimmed(x text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT btrim(x, E' \v')$$;
+        CREATE FUNCTION third(x numeric) RETURNS numeric IMMUTABLE LANGUAGE plpgsql AS 'DECLARE r record;
+            BEGIN SELECT x::numeric(10,2) AS v INTO r; r.v := r.v / 3; RETURN r.v; END';
+        CREATE UNIQUE INDEX by_key ON t ({key}); {insert}"""
+    shard = upgraded(new_shard, schema)
+    assert state_after_retries(shard, insert) == "23505"
+    assert reads_index(shard, f"{key} = '1'")
+    shard.run("cluster", "down")
+    shard.run("cluster", "up")
+    assert [state_of(shard, text) for text in (insert, "DELETE FROM t")] == ["23505", None]
+
+
+def test_an_index_whose_rows_now_collide_admits_no_further_duplicate(new_shard):
+    key = r"regexp_replace(x, '\d{02}', '*')"
+    rows = "CREATE TABLE t (x text); INSERT INTO t VALUES ('a11'), ('a22')"
+    shard = upgraded(new_shard, f"{rows}; CREATE UNIQUE INDEX by_key ON t ({key})")
+    assert shard.sql(f"SELECT count(*) FROM t WHERE {key} = 'a*'") == [(2,)]
+    assert state_after_retries(shard, "INSERT INTO t VALUES ('a33')") == "23505"
+    assert not is_valid(shard)
+    shard.sql("DELETE FROM t WHERE x = 'a22'; REINDEX INDEX by_key")
+    assert is_valid(shard)
+
+
+def forgiving_index(kind):
+    return f"""CREATE FUNCTION parsed(x text) RETURNS {kind} IMMUTABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN x::{kind}; EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+        CREATE TABLE t AS SELECT '20200101' AS x; CREATE INDEX by_key ON t (parsed(x))"""
+
+
+def test_an_index_whose_function_caught_a_refusal_is_given_up(new_shard):
+    shard = upgraded(new_shard, forgiving_index("date"))
+    eventually("it is invalid", lambda: not is_valid(shard))
+    shard.sql("INSERT INTO t VALUES ('2020-01-01')")
+    assert len(shard.sql("DELETE FROM t WHERE parsed(x) = '2020-01-01' RETURNING x")) == 2
+
+
+def test_an_index_whose_function_caught_none_is_read_again(new_shard):
+    shard = upgraded(new_shard, forgiving_index("int"))
+    eventually("it is read", lambda: reads_index(shard, "parsed(x) = 20200101"))
+    assert shard.sql("SELECT x FROM t WHERE parsed(x) = 20200101") == [("20200101",)]
+
+
+def test_what_execute_may_name_in_an_old_index_stays(new_shard):
+    rate = "CREATE OR REPLACE FUNCTION rate() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {}'"
+    schema = """; CREATE TABLE t AS SELECT 1 AS x; CREATE DOMAIN small AS int;
+        CREATE FUNCTION f(x int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+          $$DECLARE r int; BEGIN EXECUTE 'SELECT ra' || 'te()' INTO r; RETURN x * r; END$$;
+        CREATE INDEX by_key ON t (f(x))"""
+    shard = upgraded(new_shard, rate.format(1) + schema)
+    changes = [rate.format(2), "DROP FUNCTION rate", "DROP DOMAIN small"]
+    assert [state_of(shard, change) for change in changes] == ["0A000"] * 3
+    shard.sql("CREATE FUNCTION other() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1'; DROP INDEX by_key")
+    assert [state_of(shard, change) for change in changes] == [None] * 3
+
+
+def test_a_malformed_bound_in_a_check_stays_text(new_shard):
+    table = "CREATE TABLE {} (x text CHECK (x !~ 'a{{1, 2}}'))"
+    shard = upgraded(new_shard, table.format("t"))
+    assert state_of(shard, "INSERT INTO t VALUES ('a')") is None
+    assert state_of(shard, "ALTER TABLE t RENAME x TO y; INSERT INTO t VALUES ('a{1, 2}')") == "23514"
+    assert state_of(shard, table.format("later")) == "2201B"
+
+
+def test_a_view_may_group_by_the_narrower_side_of_using(new_shard):
+    queries = [
+        "SELECT id, count(*) FROM a JOIN b USING (id) GROUP BY a.id",
+        "SELECT a.code::int AS n, count(*) FROM a JOIN b USING (code) GROUP BY code",
+        "SELECT a.id, count(*) FROM a JOIN b USING (code) GROUP BY code",
+    ]
+    tables = """CREATE TABLE a (id int, code varchar(5) PRIMARY KEY); INSERT INTO a VALUES (1, 1);
+        CREATE TABLE b (id bigint, code varchar); INSERT INTO b VALUES (1, 1), (1, 1);"""
+    views = ";".join(f"CREATE VIEW v{number} AS {query}" for number, query in enumerate(queries))
+    shard = upgraded(new_shard, tables + views)
+    for number in range(len(queries)):
+        assert shard.sql(f"TABLE v{number}") == [(1, 2)]
+        [(definition,)] = shard.sql(f"SELECT pg_get_viewdef('v{number}')")
+        shard.sql(f"CREATE VIEW loaded{number} AS {definition}")
+
+
+@pytest.mark.parametrize("privileges", ["TRIGGER"])
+def test_a_grant_of_trigger_holds_once_the_upgrade_is_finished(new_shard, privileges):
+    shard = upgraded(new_shard, "CREATE TABLE payments (id int); CREATE ROLE migrator", "0.4.0")
+    assert shard.heard("node", "finish-upgrade").returncode == 0
+    shard.sql(f"GRANT {privileges} ON payments TO migrator")
+    assert shard.sql("SELECT has_table_privilege('migrator', 'payments', 'TRIGGER')") == [(True,)]
