@@ -6,8 +6,9 @@ from test_slots import PUBLISHED, assert_lost_and_replaceable, create_slot
 SLOTS = "SELECT slot_name, invalidation_reason FROM pg_replication_slots"
 
 
-def test_a_slot_outlasts_an_accepted_loss_of_its_creation(new_shard):
-    shard = new_shard().up(settings=[STEADY, "archive_interval=1h"])
+def test_a_slot_outlasts_an_accepted_loss_of_its_creation(new_shard, monkeypatch):
+    monkeypatch.setenv("TIDELINE_FAULTS", "archive.before_chunk=fail")
+    shard = new_shard().up(settings=[STEADY])
     shard.sql(PUBLISHED)
     shard.await_replay()
     shard.kill("n3")
