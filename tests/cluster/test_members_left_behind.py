@@ -9,7 +9,7 @@ import harness
 import pytest
 from harness import Payments, eventually
 
-from tests.cluster.test_older_etcd import snapshot_etcd
+from tests.cluster.test_older_etcd import leader_or_reason, snapshot_etcd
 from tests.cluster.test_sync_set import lose_together
 
 PAY = "INSERT INTO payments VALUES (1, 5)"
@@ -68,3 +68,28 @@ def test_a_removal_that_no_standby_hears_of_needs_the_repository(steady_shard):
         eventually("it is removed", lambda name=name: shard.run(*removal, name, check=False).returncode == 0)
     shard.await_state("n1", "primary")
     shard.sql(PAY)
+
+
+def pay_with_a_newcomer_and_put_n1_back(new_shard):
+    """Leaves n1 down on an older disk, n4 down with the only copy of a payment, and the repository away."""
+    shard = new_shard().up(settings=["failover_timeout=5s"])
+    primary = shard.conninfo("n1")
+    with behind_the_standbys_backs(shard):
+        shard.snapshot("n1", "older")
+        shard.run("node", "add", "n4")
+        shard.await_sync_set("n4")
+        (shard.dir / "repo").rename(shard.dir / "unmounted")
+        harness.sql(primary, PAY)
+        shard.kill("n4")
+    for name in ("n1", "n4"):
+        shard.run("cluster", "stop", name)
+    shutil.rmtree(shard.dir / "n1")
+    (shard.dir / "older").rename(shard.dir / "n1")
+    return shard
+
+
+def test_the_repository_shows_a_newcomer_that_etcd_and_an_older_disk_have_forgotten(new_shard):
+    shard = pay_with_a_newcomer_and_put_n1_back(new_shard)
+    (shard.dir / "unmounted").rename(shard.dir / "repo")
+    shard.run("cluster", "start", "n1", check=False)
+    assert not leader_or_reason(shard, "n1", "newer shard record", "went back")
