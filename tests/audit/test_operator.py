@@ -223,6 +223,9 @@ def test_an_etcd_of_one_member_grows_as_the_manual_says(folder, spawn):
         etc = shard.home / node / "etc"
         shutil.copy(file, etc)
         spawn(f"etcd-{node}", PROGRAM, "serve-etcd", "--join", "--config", etc / "node.toml")
+        # The check of health passes without it, and it must read its settings before they are copied again.
+        members = NODES.index(node) + 1
+        eventually("it has started", lambda members=members: shard.started_in_etcd("n1") == members)
         succeeds("endpoint", "health", "--cluster")
     for node in reversed(NODES):
         shard.restart_with_new_settings(node)
