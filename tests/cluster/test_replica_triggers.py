@@ -62,3 +62,27 @@ def test_too_many_notifications_close_the_listeners(small_subscriber, source):
         eventually("the listener is closed", lambda: not small_subscriber.sql(alive))
         with pytest.raises(psycopg.OperationalError):
             listener.execute("SELECT")
+
+
+@pytest.mark.parametrize(
+    ("event", "body", "key", "rows"),
+    [
+        ("DELETE", "RETURN NULL", 12, [(1, 5), (12, 7)]),
+        ("INSERT OR UPDATE", "NEW.amount := NEW.amount * 100; RETURN NEW", 12, [(12, 700)]),
+        ("UPDATE OF note", "NEW.amount := -1; RETURN NEW", 1, [(1, 7)]),
+    ],
+    ids=["kept", "converted", "unchanged"],
+)
+def test_an_update_fires_the_triggers_that_postgresql_would(lone_node, source, event, body, key, rows):
+    table = "CREATE TABLE t (id int PRIMARY KEY, amount int, note text)"
+    sql(source, table)
+    lone_node.sql(f"""{table} PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10); CREATE TABLE rest PARTITION OF t DEFAULT;
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; END $$;
+        CREATE TRIGGER f BEFORE {event} ON t FOR EACH ROW EXECUTE FUNCTION f();
+        ALTER TABLE t ENABLE REPLICA TRIGGER f""")
+    subscribe(lone_node, source, "SELECT", "TABLE t", "WITH (copy_data = off)")
+    sql(source, "INSERT INTO t SELECT 1, 5, string_agg(md5(n::text), '') FROM generate_series(1, 500) n")
+    sql(source, f"UPDATE t SET id = {key}, amount = 7")
+    assert outcome(lone_node, source) == "caught up"
+    assert lone_node.sql("SELECT id, amount FROM t ORDER BY 1") == rows

@@ -239,13 +239,15 @@ std::string RowApplier::statement_for(const Target& target, const RowChange& cha
     return "INSERT INTO " + table + " DEFAULT VALUES";
   std::vector<std::string> values;
   std::size_t parameters = 0;
-  for (const Field& field : change.after) {
-    const std::string column = quoted_list({&target.remote.columns[values.size()], 1});
+  for (std::size_t at = 0; const Field& field : change.after) {
+    const std::string column = quoted_list({&target.remote.columns[at++], 1});
     if (field.kind == Field::kUnchanged && change.action == RowChange::kInsert) {
       throw SqlError(sql::sqlstate::kNotInPrerequisiteState,
                      "the publisher left column {} out of a new row of table {}", column, table)
           .with_hint("A table whose rows can enter a row filter needs REPLICA IDENTITY FULL there.");
     }
+    // To name an unchanged column would fire its triggers, but an UPDATE needs at least one.
+    if (field.kind == Field::kUnchanged && (at < change.after.size() || !values.empty())) continue;
     const std::string value = field.kind == Field::kUnchanged ? column : fmt::format("${}", ++parameters);
     values.push_back(change.action == RowChange::kInsert ? value : fmt::format("{} = {}", column, value));
   }

@@ -406,7 +406,11 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, Value* a
   const bool own = !listeners_.empty() && !stored.header.has(txn::RowHeader::kLockOnly) &&
                    transaction().wrote(stored.header);
   if (fires_before_row(Trigger::kUpdate)) [[unlikely]] {
-    const txn::Outcome outcome = lock_and_fire(Trigger::kUpdate, stored, before, after);
+    // As on PostgreSQL, a publisher's update that leaves the partition is only a deletion and an insertion.
+    const bool is_split =
+        execution_.runtime().is_applying_row() && may_leave_partition_ && !is_within_bounds(after);
+    const txn::Outcome outcome =
+        is_split ? txn::Outcome::kDone : lock_and_fire(Trigger::kUpdate, stored, before, after);
     if (outcome != txn::Outcome::kDone) return outcome;
   }
   regenerated_.fill(after);

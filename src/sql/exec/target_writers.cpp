@@ -104,11 +104,14 @@ txn::Outcome TargetWriters::move_row(txn::Row& stored, const Value* before, Valu
   for (Value& value : std::span(after, own_.table.columns.size())) value = value.copy_to(moved_row_);
   TableWriter& source = current_->writer;
   const txn::Outcome outcome = source.erase(stored, before, after);
-  if (outcome != txn::Outcome::kDone) return outcome;
+  // A trigger that keeps the old row of a publisher's update does not call off the new one.
+  const bool is_kept =
+      outcome == txn::Outcome::kGone && execution_.runtime().is_applying_row() && execution_.rows_written > 0;
+  if (outcome != txn::Outcome::kDone && !is_kept) return outcome;
   route(after);
   const bool admitted = current_->writer.admit(after);
   if (admitted) current_->writer.insert(after);
-  source.report_arrival(before, admitted ? after : nullptr);
+  if (!is_kept) source.report_arrival(before, admitted ? after : nullptr);
   return admitted || execution_.runtime().is_applying_row() ? outcome : txn::Outcome::kGone;
 }
 
