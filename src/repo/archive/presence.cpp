@@ -63,7 +63,9 @@ void Presence::rest_until(Instant due, const std::stop_token& stop) const {
   const EitherStop woken(stop, hurry_.get_token());
   while (due > now() + kLookGap && sleep_for(kLookGap, woken.token())) {
     const std::optional<Lsn> need = primary_.slots_need ? primary_.slots_need() : std::nullopt;
-    if (need && (*need < pulse_.slots_need || (*need != Lsn::max() && !knows_slots_))) return;
+    if (!need) continue;
+    const bool has_slots = *need != Lsn::max() || !pulse_.slots.before_loss.empty();
+    if (*need < pulse_.slots_need || (has_slots && !knows_slots_)) return;
   }
   sleep_for(due - now(), woken.token());
 }
