@@ -8,6 +8,7 @@
 #include "sql/catalog/rows.h"
 #include "sql/catalog/slot_tree.h"
 #include "sql/catalog/successors.h"
+#include "sql/catalog/table_history.h"
 #include "sql/ddl/column_eraser.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/release_gate.h"
@@ -97,6 +98,24 @@ DescribedWrite describe_in_successor(const Catalog& catalog, const std::string& 
             was_cut ? "(too long to be recorded)" : as_result(values).value_or("")};
   }
   return {action, std::string(kVanishedTable), ""};
+}
+
+DescribedWrite describe_in_former_tree(txn::Database& database, const Catalog& catalog,
+                                       const std::string& action, const txn::CommitSummary::Write& write) {
+  txn::Transaction transaction(database);
+  transaction.begin();
+  const auto former =
+      as_result([&] { return find_former_tree(transaction, write.tree_serial); }).value_or(std::nullopt);
+  const Table* const table = former ? catalog.find_table(former->first) : nullptr;
+  if (!former || table == nullptr) return {action, std::string(kVanishedTable), ""};
+  const auto values = [&] {
+    return write.key.empty()
+               ? ""
+               : describe_key({.key_layout = former->second.key_layout}, write.key, LabelsOf(catalog));
+  };
+  const bool was_cut = write.key.size() >= txn::CommitSummary::kMaxKeyBytes;
+  return {action, describe_table(catalog, *table),
+          was_cut ? "(too long to be recorded)" : as_result(values).value_or("")};
 }
 
 class SqlEngine final : public Engine {
@@ -299,7 +318,7 @@ class SqlEngine final : public Engine {
   }
 
   // Nothing for an index entry or an unnamed tree, which follow from the other writes.
-  static std::optional<DescribedWrite> describe_write(const Catalog& catalog, const txn::CommitRow& row) {
+  std::optional<DescribedWrite> describe_write(const Catalog& catalog, const txn::CommitRow& row) const {
     const txn::CommitSummary::Write& write = row.write;
     if (write.operation == txn::Operation::kDropTree && !write.key.empty()) return {{"drop", write.key, ""}};
     if (write.operation == txn::Operation::kCreateTree || write.operation == txn::Operation::kDropTree)
@@ -325,7 +344,7 @@ class SqlEngine final : public Engine {
       }
       if (std::ranges::any_of(table->indexes, written)) return std::nullopt;
     }
-    return {{action, std::string(kVanishedTable), ""}};
+    return describe_in_former_tree(services_.database, catalog, action, write);
   }
 
   EngineOptions options_;

@@ -7,10 +7,10 @@ import psycopg
 import pytest
 from harness import connect, eventually, sql
 from postgres import running_postgres
-from test_subscription_set_ups import PLAIN, outcome, subscribe
-from test_subscriptions import await_error, catch_up
 
 from tests.cluster import test_subscription_set_ups
+from tests.cluster.test_subscription_set_ups import PLAIN, outcome, subscribe
+from tests.cluster.test_subscriptions import await_error, catch_up
 
 FILLER = "SELECT pg_logical_emit_message(true, 'filler', repeat('x', {}))"
 

@@ -4,7 +4,8 @@ import json
 
 import pytest
 from harness import free_ports
-from test_salvage_doubts import start
+
+from tests.cluster.test_salvage_doubts import start
 
 PAYMENTS = "CREATE TABLE t (id int PRIMARY KEY, amount int); INSERT INTO t VALUES (1, 5)"
 CARDS = f"""{PAYMENTS}; CREATE TABLE cards (id int PRIMARY KEY, account int);
@@ -82,3 +83,17 @@ def test_outside_the_window_a_new_key_may_be_a_lost_rows(lone_node, tmp_path, am
     words = ["--work-dir", tmp_path, "--port", free_ports()]
     assert reason in salvage_after(lone_node, PAYMENTS, f"UPDATE t SET id = 2, amount = {amount}", *words)
     assert amount == 6 or lone_node.sql("TABLE t") == [(2, 5)]
+
+
+def test_the_log_names_a_table_and_its_keys_after_rewrites(lone_node):
+    lone_node.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE other (id int)")
+    lone_node.sql("INSERT INTO other VALUES (1)")
+    lone_node.sql("INSERT INTO t VALUES (7)")
+    [(end,)] = lone_node.sql("SELECT pg_current_wal_lsn()::text")
+    for rewrite in ("VACUUM FULL t", "VACUUM FULL other", "ALTER TABLE t ALTER id TYPE text"):
+        lone_node.sql(rewrite)
+    lone_node.await_archive()
+    commits = lone_node.json("log", "--table", "t", "--to-lsn", end)
+    assert [(w["table"], w["key"], c["certain"]) for c in commits for w in c["writes"]] == [
+        ("t", "(7)", True)
+    ]

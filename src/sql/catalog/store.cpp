@@ -8,6 +8,7 @@
 #include "sql/catalog/routine.h"
 #include "sql/catalog/stored_expressions.h"
 #include "sql/catalog/subscriptions.h"
+#include "sql/catalog/table_history.h"
 #include "sql/catalog/view.h"
 #include "sql/error.h"
 #include "sql/expr/function.h"
@@ -240,7 +241,10 @@ void CatalogWriter::put_upgrade_mark() {
   (void)must(transaction_.insert(snapshot, kObjectTree, key_of(ObjectKind::kUpgradeMark), {}));
 }
 
-void CatalogWriter::erase(const Table& table) { erase_row(object_key(ObjectKind::kTable, table.oid)); }
+void CatalogWriter::erase(const Table& table) {
+  erase_row(object_key(ObjectKind::kTable, table.oid));
+  erase_history(transaction_, table);
+}
 void CatalogWriter::erase(const Sequence& sequence) {
   erase_row(object_key(ObjectKind::kSequence, sequence.oid));
 }

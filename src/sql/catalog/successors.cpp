@@ -1,19 +1,27 @@
 #include "sql/catalog/successors.h"
 
+#include "sql/catalog/table_history.h"
 #include "sql/error.h"
 
 namespace tideline::sql {
+namespace {
 
-TreeId create_successor(txn::Transaction& transaction, const Table& table) {
-  txn::Successor successor{serial_of(table.tree)};
+Bytes key_layout_of(const Table& table) {
+  Bytes layout;
   if (const Index* const key = table.primary_key()) {
     for (const KeyPart& part : key->parts) {
-      Encoder(successor.key_layout)
-          .put_varint(4 * std::uint64_t{static_cast<Oid>(part.type)} + (part.order.descending ? 2 : 0) +
-                      (part.order.nulls_first ? 1 : 0));
+      Encoder(layout).put_varint(4 * std::uint64_t{static_cast<Oid>(part.type)} +
+                                 (part.order.descending ? 2 : 0) + (part.order.nulls_first ? 1 : 0));
     }
   }
-  return must(transaction.create_tree(successor.label()));
+  return layout;
+}
+
+}  // namespace
+
+TreeId create_successor(txn::Transaction& transaction, const Table& before, const Table& after) {
+  note_former_tree(transaction, before, {serial_of(before.tree), key_layout_of(before)});
+  return must(transaction.create_tree(txn::Successor{serial_of(before.tree), key_layout_of(after)}.label()));
 }
 
 std::string describe_key(const txn::Successor& tree, ByteView key, const FormatContext& context) {

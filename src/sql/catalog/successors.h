@@ -6,8 +6,8 @@
 
 namespace tideline::sql {
 
-// The table has its new definition, and still its old tree.
-[[nodiscard]] TreeId create_successor(txn::Transaction& transaction, const Table& table);
+// Also notes the old tree in the table's history.
+[[nodiscard]] TreeId create_successor(txn::Transaction& transaction, const Table& before, const Table& after);
 // Such as "(7, abc)". Empty without a primary key.
 [[nodiscard]] std::string describe_key(const txn::Successor& tree, ByteView key,
                                        const FormatContext& context);

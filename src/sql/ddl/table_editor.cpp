@@ -311,7 +311,7 @@ void TableEditor::update_trees() {
   table_.lay_out();
   if (is_new()) table_.tree = change_.create_tree();
   if (!is_new() && rewrites_) {
-    table_.tree = create_successor(change_.runtime.transaction, table_);
+    table_.tree = create_successor(change_.runtime.transaction, before_, table_);
     rewrite_rows(change_.runtime, before_, table_, sources_, unverified_);
     change_.drop_tree(before_.tree);
   } else if (!is_new()) {

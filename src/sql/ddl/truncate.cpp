@@ -120,7 +120,7 @@ void fire_deferred_triggers(Runtime& runtime, const PgQuery__TruncateStmt& state
 
 void give_empty_trees(SchemaChange& change, Table& table) {
   change.drop_tree(table.tree, table.name);  // First, so that a nearly full disk admits the rest.
-  table.tree = create_successor(change.runtime.transaction, table);
+  table.tree = create_successor(change.runtime.transaction, table, table);
   for (Index& index : table.indexes) {
     if (!index.primary) change.drop_tree(index.tree);
     index.tree = index.primary ? table.tree : change.create_tree();
