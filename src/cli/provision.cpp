@@ -1,6 +1,7 @@
 #include "cli/provision.h"
 
 #include <fmt/format.h>
+#include <toml++/toml.h>
 
 #include <algorithm>
 #include <sstream>
@@ -13,6 +14,17 @@ namespace tideline::cli {
 namespace {
 
 constexpr std::size_t kSecretBytes = 24;
+
+// The first and the last line of a setting, from 1, or zeros. A file that does not parse was refused at its
+// loading.
+std::pair<std::uint32_t, std::uint32_t> lines_of(std::string_view key, const std::string& text) try {
+  const toml::table table = toml::parse(text);
+  const toml::node* value = table.get(key);
+  if (value == nullptr) return {};
+  return {value->source().begin.line, value->source().end.line};
+} catch (const toml::parse_error&) {
+  return {};
+}
 
 std::string_view key_of(std::string_view assignment) {
   return assignment.substr(0, assignment.find_first_of(" \t="));
@@ -44,14 +56,14 @@ void SettingsFile::set_path(std::string_view key, const Path& path) {
 }
 
 void SettingsFile::put(std::string_view key, const std::string& line) {
+  const auto [first, last] = lines_of(key, text_);
   std::istringstream old(std::exchange(text_, {}));
-  bool replaced = false;
-  for (std::string present; std::getline(old, present);) {
-    const bool matches = key_of(present) == key;
-    text_ += matches ? line : present + "\n";
-    replaced = replaced || matches;
+  std::uint32_t number = 1;
+  for (std::string present; std::getline(old, present); ++number) {
+    if (number == first) text_ += line;
+    if (number < first || number > last) text_ += present + "\n";
   }
-  if (!replaced) text_ += line;
+  if (first == 0) text_ += line;
 }
 
 Settings settings_for(std::string_view node, const Settings& settings) {

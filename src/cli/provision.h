@@ -13,7 +13,7 @@ using Settings = std::vector<std::string>;  // Each is KEY=VALUE or NODE.KEY=VAL
 
 inline constexpr std::string_view kSecretsFolder = "secrets";
 
-// A TOML file of settings, one a line.
+// A TOML file of settings. Its other lines and comments stay as they are.
 class SettingsFile {
  public:
   explicit SettingsFile(std::string text) : text_(std::move(text)) {}

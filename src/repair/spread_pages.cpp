@@ -48,6 +48,11 @@ Result<> SpreadPages::begin_primary() {
 template <class Ask>
 auto SpreadPages::from_any(const Ask& ask) {
   using Answer = decltype(ask(primary_));
+  if (prefers_primary_) {
+    if (const Result<> begun = begin_primary(); !begun) return Answer(fail(begun.error()));
+    Answer answer = ask(primary_);
+    if (answer || answer.error().code != ErrorCode::kCorrupt) return answer;
+  }
   while (true) {
     const auto idlest = std::ranges::min_element(standbys_, {}, [](const Standby& standby) {
       return std::pair(standby.dropped.load(), standby.busy.load());

@@ -22,6 +22,8 @@ class SpreadPages final : public PageSource {
   Result<Lsn> read(std::span<const PageId> pages, ByteSpan into) override;
   Result<std::vector<Digest>> digest(PageRange range) override;
 
+  // Before the first call. The standbys then serve only what the primary has damaged.
+  void prefer_primary() { prefers_primary_ = true; }
   // No standby had a page, and the primary gave kCorrupt.
   [[nodiscard]] bool primary_is_damaged() const { return primary_is_damaged_; }
 
@@ -39,6 +41,7 @@ class SpreadPages final : public PageSource {
   std::deque<Standby> standbys_;
   PageSource& primary_;
   const History history_;
+  bool prefers_primary_ = false;
   std::atomic<Lsn> promised_;  // The latest replay start that begin() gave.
   std::atomic<bool> primary_begun_ = false;
   std::atomic<bool> primary_is_damaged_ = false;

@@ -42,8 +42,8 @@ bool another_rewinds_first(const ShardRecord& record, const std::string& self, R
     if (!may_be_sync(record, record.claimant, member.name)) continue;
     if (member.name == self) return false;
     const NodeReport* other = report_of(others, member.name);
-    // One that has yet to reach the target may need hours for that.
-    if (other == nullptr || other->vitals.symptom || other->end < target) continue;
+    // One that has yet to reach the target, or that resyncs, may need hours for that.
+    if (other == nullptr || other->vitals.symptom || other->copying || other->end < target) continue;
     if (other->preparing || (other->sound && (early || (other->hears_primary && !other->serving))))
       return true;
   }

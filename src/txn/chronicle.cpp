@@ -66,11 +66,13 @@ Result<std::vector<Lsn>> Chronicle::points_named(std::string_view name) const {
   return points;
 }
 
-Result<bool> Chronicle::is_unclear(WallTime time) const {
+Result<bool> Chronicle::is_unclear(WallTime time, Lsn noted_from) const {
   bool unclear = false;
   TRY(each_entry(kUnclear, key_of(kUnclear, Lsn::max()), [&](ByteView, ByteView value) {
-    const auto times = Decoder(value).get<UnclearTimes>();
-    unclear = times.from <= time && time <= times.until;
+    Decoder in(value);
+    const auto times = in.get<UnclearTimes>();
+    const Lsn noted_at = in.rest().empty() ? Lsn() : in.get<Lsn>();
+    unclear = noted_at >= noted_from && times.from <= time && time <= times.until;
     return !unclear;
   }));
   return unclear;
@@ -119,7 +121,8 @@ Result<> Chronicle::put_point(Space& space, std::string_view name, Lsn position)
 
 Result<> Chronicle::put_unclear(Space& space, const Stretch& open, const UnclearTimes& times) const {
   const auto from = static_cast<std::uint64_t>(times.from.time_since_epoch().count());
-  return put_entry(space, numbered(key_of(kUnclear, open.start), from), bytes_of(times));
+  return put_entry(space, numbered(key_of(kUnclear, open.start), from),
+                   Bytes(bytes_of(times)).append(bytes_of(cache_.applied())));
 }
 
 Result<> Chronicle::forget(Space& space, Lsn from, Lsn until) const {

@@ -3,7 +3,7 @@
 //   's' start         Stretch
 //   'c' start, offset a piece of the list of that stretch's commits
 //   'n' name, 0, end  a restore point
-//   'u' start, from   UnclearTimes, noted while that stretch was open
+//   'u' start, from   UnclearTimes, noted while that stretch was open; since 0.6.0, then the position of that
 #pragma once
 
 #include <functional>
@@ -62,7 +62,8 @@ class Chronicle {
   // Empty once the stretch is being forgotten.
   [[nodiscard]] Result<std::vector<ListedCommit>> commits_of(const Stretch& stretch) const;
   [[nodiscard]] Result<std::vector<Lsn>> points_named(std::string_view name) const;
-  [[nodiscard]] Result<bool> is_unclear(WallTime time) const;
+  // By the notes that were logged at `noted_from` or later.
+  [[nodiscard]] Result<bool> is_unclear(WallTime time, Lsn noted_from = {}) const;
 
   [[nodiscard]] Result<> put(Space& space, const Stretch& stretch) const;
   [[nodiscard]] Result<> put_commits(Space& space, const Stretch& stretch,

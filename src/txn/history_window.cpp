@@ -179,7 +179,7 @@ Result<> HistoryWindow::follow_predecessor(const Stretch& open) {
   if (began_at_ + kLeastClockStep < latest)
     TRY(chronicle_.put_unclear(*primary_.space, open, {began_at_, latest}));
   const UnclearTimes given_up{last_kept + 1us, began_at_};
-  if (open.base > cut || TRY(chronicle_.is_unclear(given_up.from))) return {};
+  if (open.base > cut || TRY(chronicle_.is_unclear(given_up.from, cut + 1))) return {};
   return chronicle_.put_unclear(*primary_.space, open, given_up);
 }
 

@@ -3,7 +3,8 @@
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Payments, eventually, tideline
+import pytest
+from harness import PROGRAM, Payments, eventually, tideline
 
 from tests.torture.links import Links
 
@@ -74,14 +75,39 @@ def test_a_leader_that_is_removed_meanwhile_decides_nothing(steady_shard):
     assert shard.sql(PAID) == ([(1,), (2,)] if rolled_back else [(2,)])
 
 
-def test_a_standby_that_cannot_read_etcd_stops_serving(steady_shard):
-    shard, links = steady_shard, Links()
+def route_etcd(shard, links, node):
     [endpoint] = tomllib.loads((shard.dir / "shard.toml").read_text())["etcd_endpoints"]
-    relay = links.route("n2", "etcd", ("127.0.0.1", int(endpoint.rpartition(":")[2])))
-    shard.run("cluster", "stop", "n2")
-    shard.run("cluster", "start", "n2", "--set", f"etcd_endpoints=https://{relay}")
-    shard.await_state("n2", "standby")
+    relay = links.route(node, "etcd", ("127.0.0.1", int(endpoint.rpartition(":")[2])))
+    shard.run("cluster", "stop", node)
+    shard.run("cluster", "start", node, "--set", f"etcd_endpoints=https://{relay}")
+    shard.await_state(node, "standby")
+
+
+def test_writes_resume_if_the_primary_could_not_tell_etcd_of_the_rollback(steady_shard, spawn):
+    shard, links = steady_shard, Links()
+    route_etcd(shard, links, "n2")
+    shard.run("switchover", "--to", "n2")
     make_a_mistake(shard)
+    links.cut([("n2", "etcd")], loudly=True)
+    command = spawn("rollback", PROGRAM, *ROLL_BACK, *shard.flags)
+    shard.await_state("n2", "catching_up")
+    command.terminate()
+    shard.await_state("n2", "primary")
+    shard.sql("INSERT INTO payments VALUES (2, 2)")
+
+
+@pytest.mark.parametrize("crosses_a_switchover", [False, True])
+def test_a_standby_that_cannot_read_etcd_stops_serving(steady_shard, crosses_a_switchover):
+    shard, links = steady_shard, Links()
+    route_etcd(shard, links, "n2")
+    make_a_mistake(shard)
+    if crosses_a_switchover:
+        for successor in ("n3", "n1"):
+            shard.run("switchover", "--to", successor)
+            shard.run("status", "--wait", "60s")
+        shard.sql("INSERT INTO payments VALUES (3, 3)")
+        shard.await_replay()
+        shard.await_archive()
     links.cut([("n2", "etcd")], loudly=True)
     done = shard.heard(*ROLL_BACK)
     assert done.returncode == 0, done.stderr

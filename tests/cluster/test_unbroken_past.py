@@ -51,6 +51,23 @@ def test_times_that_a_rollback_gave_up_are_refused(new_shard):
             paid_at(shard, given_up, node)
 
 
+def test_times_that_a_second_rollback_gave_up_are_refused_too(new_shard):
+    shard = with_window(new_shard, standbys=2)
+    shard.run("backup", "create")
+    pay(shard, 1)
+    given_up = []
+    for key in (2, 3):
+        shard.run("restore-point", f"before-{key}")
+        given_up.append(pay(shard, key))
+        shard.await_archive()
+        shard.run("rollback", "--to-name", f"before-{key}", "--yes")
+        shard.run("status", "--wait", "60s")
+    pay(shard, 4)
+    for moment in given_up:
+        with pytest.raises(psycopg.errors.InvalidParameterValue, match="given up"):
+            paid_at(shard, moment)
+
+
 def test_times_that_the_clock_passed_twice_are_refused_though_no_commit_shows_it(new_shard):
     shard = with_window(new_shard, standbys=0)
     shard.run("cluster", "stop", "n1")

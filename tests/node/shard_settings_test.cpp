@@ -26,6 +26,12 @@ std::size_t kept(StoredSettings& shard, const MemberFiles& files) {
   return must(retention(shard, files)).value_or(0).backups;
 }
 
+TEST(ShardSettings, RemovingAnOverruledLineLeavesWhatWasSet) {
+  StoredSettings shard = must(with_changes(follow_files({}, keeping({12, 12})), {{"backup_keep", "84"}}));
+  EXPECT_EQ(kept(shard, {.known = {{"m0", file()}, {"m1", file()}}}), 84);
+  EXPECT_EQ(kept(shard, keeping({30, 30})), 30);
+}
+
 TEST(ShardSettings, OneOldFileDoesNotLowerTheRetention) {
   StoredSettings shard;
   EXPECT_EQ(kept(shard, keeping({100, 100, 100})), 100);

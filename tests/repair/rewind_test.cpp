@@ -557,6 +557,17 @@ TEST_F(Rewind, DrawsOnThePrimaryOnlyOnceNoStandbyIsLeft) {
   expect_it_rejoins(next_);
 }
 
+TEST_F(Rewind, AResyncThatDoubtsTheStandbysReadsOnlyThePrimary) {
+  diverge();
+  Flaky standby(next_.cache->source(), 100);
+  const std::array<PageSource*, 1> standbys{&standby};
+  SpreadPages pages(standbys, next_.cache->source(), next_.log->history());
+  pages.prefer_primary();
+  must(rewind(old_, pages, progress_));
+  EXPECT_EQ(standby.reads, 0);
+  expect_it_rejoins(next_);
+}
+
 TEST_F(Rewind, ResyncKeepsTheLogThatItSharesWithTheSource) {
   diverge();
   must(resync(progress_));

@@ -30,6 +30,12 @@ TEST_F(AfterARollback, NobodyWaitsForANodeThatHasYetToReachTheTarget) {
   EXPECT_TRUE(another_rewinds_first(record_, "n3", reports_, false));
 }
 
+TEST_F(AfterARollback, NobodyWaitsForAResync) {
+  reports_[1].end = Lsn(1000);
+  reports_[1].copying = true;
+  EXPECT_FALSE(another_rewinds_first(record_, "n3", reports_, false));
+}
+
 TEST_F(AfterARollback, AWinnerCountsOnNoNodeThatMissedIt) {
   record_.sync_set = {"n3"};
   reports_.pop_back();

@@ -69,10 +69,13 @@ StoredSettings follow_files(StoredSettings shard, const MemberFiles& files) {
     }
   }
   if (!files.silent.empty()) return shard;
+  const SettingValues defaults = Config().shared_values();
   for (const auto& [key, value] : files.known.begin()->second) {
     const auto agrees = [&](const auto& member) { return has(member.second, key, value); };
     if (!std::ranges::all_of(files.known, agrees) || has(shard.files, key, value)) continue;
-    const bool edited = shard.files.contains(key);
+    // A file that has lost a line shows the default. That is no edit of a value that overruled the line.
+    const bool edited = shard.files.contains(key) && (!is_of_schedule(key) || !has(defaults, key, value) ||
+                                                      has(shard.values, key, shard.files[key]));
     shard.files[key] = value;
     if (edited) shard.values.erase(key);
     if (is_of_schedule(key)) shard.values.try_emplace(key, value);

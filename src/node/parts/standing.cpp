@@ -163,6 +163,7 @@ NodeReport Standing::report() {
   report.withdrawn = withdrawn_;
   report.inheritance = allegiance_.inheritance();
   describe_log_(report);
+  if (view_.state == NodeState::kResyncing && report.hears_primary) report.copying = true;  // Even if sound.
   if (closed_) report.sound = false;  // Nobody should wait for it to lead.
   return report;
 }

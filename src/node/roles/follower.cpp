@@ -198,9 +198,10 @@ class Follower {
   Result<> require_known_history(const History& leaders) {
     const NodeReport own = standing_.report();
     if (repairs_.resync_wanted == ResyncCause::kAsked ||
-        !has_forgotten_timeline(own, leaders, *links_.records.known()) ||
-        !has_forgotten_timeline(own, leaders, TRY(links_.records.refresh(turn_.stop))))
+        !has_forgotten_timeline(own, leaders, *links_.records.known()))
       return {};
+    TRY(read_record());
+    if (!has_forgotten_timeline(own, leaders, *links_.records.known())) return {};
     return fail(ErrorCode::kConflict,
                 "{} has writes of timeline {}, which {} lacks, so etcd has gone back in time; run `tideline "
                 "recover-etcd`, or give them up with `tideline resync {}`",
@@ -247,10 +248,14 @@ class Follower {
     return {};
   }
 
+  // Clients stay only if etcd answers at once.
+  Result<> read_record() {
+    if (links_.records.refresh(TimeLimit(config_.failover_timeout / 4, turn_.stop).token())) return {};
+    return read_record_without_clients();
+  }
+
   Result<RepairPlan> choose() {
-    if (may_have_missed_rollback() &&
-        !links_.records.refresh(TimeLimit(config_.failover_timeout / 4, turn_.stop).token()))
-      TRY(read_record_without_clients());
+    if (may_have_missed_rollback()) TRY(read_record());
     catches_up_first_ = must_catch_up_before_resync();
     const bool record_is_current = links_.records.known()->claimed.number >= turn_.timeline.number;
     const RepairPlan plan = plan_repair(facts());
@@ -360,6 +365,8 @@ class Follower {
         links_.peers->canvass(record.members, {.patience = config_.failover_timeout / 10}, stop);
     PageSources sources(config_, links_.peers->self(),
                         standbys_to_copy_from(record, answers.reports, primary_), leader_, primary_, stop);
+    // Whatever made this node's pages wrong may have done the same to another standby's.
+    if (repairs_.resync_wanted == ResyncCause::kAsked) sources.prefer_primary();
     Sources from = sources.sources();
     from.kept = [&](ByteView request) {
       return links_.peers->call(leader_, Request::kKeptRecords, request, now() + kLongestCensus, stop);

@@ -35,6 +35,7 @@ class PageSources {
               const Member& primary, const PrimaryFacts& facts, const std::stop_token& stop);
 
   [[nodiscard]] Sources sources() { return {*spread_, *remotes_.back()}; }
+  void prefer_primary() { spread_->prefer_primary(); }
   [[nodiscard]] bool primary_is_damaged() const { return spread_->primary_is_damaged(); }
 
  private:

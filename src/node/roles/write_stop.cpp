@@ -19,15 +19,39 @@ bool prepares_rollback(Links& links, const std::string& name, const std::stop_to
   return report && report->preparing && !(report->vitals.symptom && report->vitals.symptom->hung);
 }
 
-// It always swaps, which makes every swap fail that is still on its way.
-Result<> record_stop_at(Links& links, Timeline timeline, std::optional<Lsn> position,
-                        const std::stop_token& stop) {
-  ShardRecord record = TRY(links.records.refresh(stop));
-  if (record.claimed != timeline) return fail(ErrorCode::kStopped, "it no longer leads");
-  record.stopped_at = position;
-  TRY(links.records.swap(record, stop));
-  return {};
-}
+// The stop as etcd has it. No rollback begins without it.
+class RecordedStop {
+ public:
+  RecordedStop(Links& links, Timeline timeline)
+      : links_(links),
+        timeline_(timeline),
+        sent_(links.records.known()->stopped_at ? Sent::kPerhapsTaken : Sent::kNothing) {}
+
+  // It always swaps, which makes every swap fail that is still on its way.
+  Result<> set(std::optional<Lsn> position, const std::stop_token& stop) {
+    ShardRecord record = TRY(links_.records.refresh(stop));
+    if (record.claimed != timeline_) return fail(ErrorCode::kStopped, "it no longer leads");
+    if (!position && !record.stopped_at && sent_ == Sent::kRefused) return {};
+    record.stopped_at = position;
+    const auto swapped = links_.records.swap(record, stop);
+    sent_ =
+        std::max(sent_, !swapped && Etcd::is_refusal(swapped.error()) ? Sent::kRefused : Sent::kPerhapsTaken);
+    TRY(swapped);
+    return {};
+  }
+
+  Result<> withdraw(const std::stop_token& stop) {
+    return sent_ == Sent::kNothing ? Result<>() : set(std::nullopt, stop);
+  }
+
+ private:
+  // A refused swap may have been stored, but cannot be stored later.
+  enum class Sent : std::uint8_t { kNothing, kRefused, kPerhapsTaken };
+
+  Links& links_;
+  Timeline timeline_;
+  Sent sent_;
+};
 
 }  // namespace
 
@@ -40,15 +64,15 @@ void stop_writes_for(const std::string& asker, Leader& leader, Storage& storage,
   (void)leader.drain_archive(now() + kArchiveTime, stop);  // The asker checks the archive itself.
 
   const bool is_asker = asker == links.config.name;
+  RecordedStop recorded(links, leader.timeline());
   do {
-    if (links.records.known()->stopped_at != acknowledged)
-      (void)record_stop_at(links, leader.timeline(), acknowledged, stop);
+    if (links.records.known()->stopped_at != acknowledged) (void)recorded.set(acknowledged, stop);
     (void)fault_point("rollback.writes_stopped");
     if (is_asker) standing.end_turn();
   } while (sleep_for(kLookGap, stop) && prepares_rollback(links, asker, stop));
 
   for (Backoff pause(10ms, 500ms); !stop.stop_requested(); sleep_for(pause.next(), stop)) {
-    const Result<> resumed = record_stop_at(links, leader.timeline(), std::nullopt, stop);
+    const Result<> resumed = recorded.withdraw(stop);
     if (resumed) return;
     standing.set_reason(
         "waiting for etcd to show whether the shard was rolled back: " + resumed.error().message, false);
