@@ -22,7 +22,11 @@ public class Pay {
           move.setLong(2, change[0]);
           move.addBatch();
         }
-        move.executeBatch();
+        for (int rows : move.executeBatch()) {
+          if (rows == 1) continue;
+          connection.rollback();
+          throw new IllegalArgumentException("an account of " + key + " does not exist");
+        }
       }
     }
     connection.commit();

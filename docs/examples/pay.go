@@ -19,6 +19,7 @@ import (
 )
 
 var temporaryStates = regexp.MustCompile("^(08|40|53|57|25006)")
+var errNoAccount = errors.New("an account does not exist")
 
 // Given the whole list, pgx 4.15 spends all of connect_timeout on the first silent node. So try each in turn.
 func connect(ctx context.Context, turn int) (*pgx.Conn, error) {
@@ -39,9 +40,12 @@ func pay(ctx context.Context, connection *pgx.Conn, key string, payer, payee, am
 		if err != nil || tag.RowsAffected() == 0 { // With no row, an earlier attempt was saved.
 			return err
 		}
-		_, err = tx.Exec(ctx, `UPDATE accounts
+		tag, err = tx.Exec(ctx, `UPDATE accounts
 			SET balance = balance - CASE id WHEN $1 THEN $3::bigint ELSE 0 END + CASE id WHEN $2 THEN $3 ELSE 0 END
 			WHERE id IN ($1, $2)`, payer, payee, amount)
+		if rows := tag.RowsAffected(); err == nil && (rows == 0 || rows == 1 && payer != payee) {
+			return errNoAccount
+		}
 		return err
 	})
 }
@@ -70,8 +74,9 @@ func main() {
 				connection.Close(ctx)
 			}
 			var refusal *pgconn.PgError
+			refused := err == errNoAccount || errors.As(err, &refusal) && !temporaryStates.MatchString(refusal.Code)
 			// Past the deadline the outcome is unknown: keep the key, and try again later.
-			if errors.As(err, &refusal) && !temporaryStates.MatchString(refusal.Code) || time.Now().After(deadline) {
+			if refused || time.Now().After(deadline) {
 				log.Fatal(err)
 			}
 		}

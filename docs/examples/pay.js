@@ -28,7 +28,10 @@ function discard(client) {
   client?.end().catch(() => {});
 }
 
+class NoAccount extends Error {}
+
 function isTemporary(error) {
+  if (error instanceof NoAccount) return false;
   return !(error instanceof DatabaseError) || /^(08|40|53|57|25006)/.test(error.code);
 }
 
@@ -37,8 +40,12 @@ async function pay(client, key, payer, payee, amount) {
   const insert = "INSERT INTO transfers VALUES ($1, $2, $3, $4) ON CONFLICT (key) DO NOTHING";
   // With no row, an earlier attempt was saved.
   if ((await client.query(insert, [key, payer, payee, amount])).rowCount === 1) {
-    await client.query("UPDATE accounts SET balance = balance - $1 WHERE id = $2", [amount, payer]);
-    await client.query("UPDATE accounts SET balance = balance + $1 WHERE id = $2", [amount, payee]);
+    const debit = await client.query("UPDATE accounts SET balance = balance - $1 WHERE id = $2", [amount, payer]);
+    const credit = await client.query("UPDATE accounts SET balance = balance + $1 WHERE id = $2", [amount, payee]);
+    if (debit.rowCount !== 1 || credit.rowCount !== 1) {
+      await client.query("ROLLBACK");
+      throw new NoAccount(`an account of ${key} does not exist`);
+    }
   }
   await client.query("COMMIT");
 }

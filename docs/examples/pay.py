@@ -33,8 +33,10 @@ def pay(connection: psycopg.Connection, key: str, payer: int, payee: int, amount
         insert = "INSERT INTO transfers VALUES (%s, %s, %s, %s) ON CONFLICT (key) DO NOTHING"
         if connection.execute(insert, [key, payer, payee, amount]).rowcount == 0:
             return  # An earlier attempt was saved.
+        update = "UPDATE accounts SET balance = balance + %s WHERE id = %s"
         for account, change in sorted([(payer, -amount), (payee, amount)]):
-            connection.execute("UPDATE accounts SET balance = balance + %s WHERE id = %s", [change, account])
+            if connection.execute(update, [change, account]).rowcount != 1:
+                raise LookupError(f"account {account} does not exist")
 
 
 def main() -> None:

@@ -54,3 +54,17 @@ def test_the_manuals_example_moves_just_what_it_was_asked_to(source, programs, l
         printed, _ = payer.communicate("oneself 1 1 30\npadded 2 1 010\n", PATIENCE_S)
     assert printed == "paid oneself\npaid padded\n"
     assert lone_node.sql("SELECT balance FROM accounts ORDER BY id") == [(110,), (90,)]
+
+
+@pytest.mark.parametrize("source", ["pay.py", "Pay.java", "pay.go", "pay.js"])
+def test_the_manuals_example_refuses_an_account_that_does_not_exist(source, programs, lone_node):
+    lone_node.sql("CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL)")
+    lone_node.sql("CREATE TABLE transfers (key text PRIMARY KEY, payer bigint, payee bigint, amount bigint)")
+    lone_node.sql("INSERT INTO accounts VALUES (1, 100), (2, 100)")
+    for accounts in "1 9", "9 1":
+        with programs.start(ROOT / "docs/examples" / source, lone_node.conninfo()) as payer:
+            printed, _ = payer.communicate(f"good 1 2 5\nbad {accounts} 30\n", PATIENCE_S)
+        assert printed == "paid good\n"
+        assert payer.returncode != 0
+    assert lone_node.sql("SELECT key FROM transfers") == [("good",)]
+    assert lone_node.sql("SELECT balance FROM accounts ORDER BY id") == [(95,), (105,)]
