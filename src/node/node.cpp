@@ -216,8 +216,16 @@ class RunningNode final : public Node {
   Result<> finish_upgrade(const std::stop_token& stop) override {
     const auto leader = service_.leader.borrow();
     if (!leader) return fail(not_primary(links_));
-    return shut_out_last_release(config_, *links_.peers, links_.records, false,
-                                 EitherStop(stop, leader.recalled()).token());
+    TRY(shut_out_last_release(config_, *links_.peers, links_.records, false,
+                              EitherStop(stop, leader.recalled()).token()));
+    // SQL goes by the catalog's mark.
+    const auto instance = service_.serving.borrow();
+    if (!instance) return fail(not_serving());
+    txn::Transaction transaction(instance->database());
+    transaction.begin();
+    TRY(instance->sql().require_upgraded_shard(transaction));
+    TRY(transaction.commit());
+    return {};
   }
 
   Result<Lsn> restore_point(const std::string& name, const std::stop_token& stop) override {

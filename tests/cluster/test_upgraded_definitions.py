@@ -131,7 +131,7 @@ def test_a_view_may_group_by_the_narrower_side_of_using(new_shard):
         shard.sql(f"CREATE VIEW loaded{number} AS {definition}")
 
 
-@pytest.mark.parametrize("privileges", ["TRIGGER"])
+@pytest.mark.parametrize("privileges", ["TRIGGER", "ALL"])
 def test_a_grant_of_trigger_holds_once_the_upgrade_is_finished(new_shard, privileges):
     shard = upgraded(new_shard, "CREATE TABLE payments (id int); CREATE ROLE migrator", "0.4.0")
     assert shard.heard("node", "finish-upgrade").returncode == 0
