@@ -59,6 +59,15 @@ TEST_F(AsOfTest, AStatementThatChoosesTheMomentCannotReadTables) {
           {"SELECT set_config('tideline.as_of', '', false), id FROM t", "25001"}});
 }
 
+TEST_F(AsOfTest, AProcedureThatGoesBackHasTheFunctionsOfThatMoment) {
+  const std::string fee = "CREATE OR REPLACE FUNCTION fee() RETURNS int IMMUTABLE LANGUAGE sql AS ";
+  given(fee + R"('SELECT 10'; CREATE PROCEDURE report(moment text, OUT paid int) LANGUAGE plpgsql AS
+    $$BEGIN COMMIT; PERFORM set_config('tideline.as_of', moment, true); paid := fee(); END$$)");
+  const Lsn moment = node.storage.log->end();
+  given(fee + "'SELECT 50'");
+  expect({{fmt::format("CALL report('{}', NULL)", moment), "10"}});
+}
+
 TEST_F(AsOfTest, ATransactionSeesOneMomentAndCannotWrite) {
   given("CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t VALUES (1)");
   const std::string back = back_to_now();

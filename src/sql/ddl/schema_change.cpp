@@ -12,6 +12,7 @@
 #include "sql/catalog/view.h"
 #include "sql/ddl/index_needs.h"
 #include "sql/ddl/later_overloads.h"
+#include "sql/ddl/old_snapshots.h"
 #include "sql/ddl/release_gate.h"
 #include "sql/exec/shared_session.h"
 #include "sql/exec/temporary_ration.h"
@@ -123,7 +124,7 @@ bool SchemaChange::relies_on_same_defaults(const Catalog& seen) {
 // snapshot.
 void SchemaChange::require_whole_snapshot() {
   (void)runtime.take_snapshot();
-  if (!is_whole(runtime.catalog())) throw definition_conflict();
+  require_fitting_snapshot(runtime.catalog(), catalog(), changed_, relied_on_);
 }
 
 void SchemaChange::acquire(std::uint64_t number, txn::LockMode mode) {
@@ -428,6 +429,7 @@ void SchemaChange::lock_alone(Oid relation, txn::LockMode mode) {
   const bool first = locked_.insert(relation).second;
   if (!first || !runtime.mode.repeatable()) return;
   if (table != nullptr) runtime.require_unchanged(runtime.catalog(), *table);
+  require_same_partitions(runtime.catalog(), catalog(), relation, changed_);
   // Saving a view would bring its newer query into the snapshot.
   const View* view = find_view(catalog(), relation);
   const View* seen = find_view(runtime.catalog(), relation);

@@ -22,6 +22,12 @@ bool includes(const PgQuery__TableLikeClause& like, Including what) {
   return (like.options & std::to_underlying(what)) != 0;
 }
 
+Bytes record_of(const Catalog& catalog, Oid model) {
+  if (const View* view = find_view(catalog, model)) return encode_record(*view);
+  if (const UserType* type = find_user_type(catalog, model)) return type->record;
+  return catalog.tables.contains(model) ? catalog.table_records.at(model) : Bytes();
+}
+
 // A view or a composite type gives a table with just its columns.
 Table lock_model(SchemaChange& change, const PgQuery__RangeVar& name) {
   Runtime& runtime = change.runtime;
@@ -47,7 +53,10 @@ Table lock_model(SchemaChange& change, const PgQuery__RangeVar& name) {
       model = find_stored_rows(runtime, catalog, name);
       runtime.require(catalog, model, privilege::kSelect);
     }
-    if (std::exchange(locked, model.oid) == model.oid) return model;
+    if (std::exchange(locked, model.oid) != model.oid) continue;
+    if (runtime.mode.repeatable() && record_of(catalog, locked) != record_of(change.catalog(), locked))
+      throw definition_conflict();
+    return model;
   }
 }
 

@@ -82,7 +82,7 @@ void Runtime::enter(StatementFrame& inner) {
 }
 
 bool Runtime::is_current(const CatalogView& view, std::uint64_t version) const {
-  return view.catalog && view.catalog->version == version &&
+  return view.catalog && view.catalog->version == version && !view.only_writes &&
          view.edits == (transaction.changed_catalog() ? catalog_edits_ : 0);
 }
 
@@ -93,7 +93,44 @@ void Runtime::refresh(CatalogView& view, const txn::Snapshot& snapshot) {
     view = {load_catalog(transaction, snapshot, view.catalog.get()), catalog_edits_};
   } else {
     view = {services.catalogs.get(transaction, snapshot), 0};
+    earlier_view_ = {};
   }
+}
+
+void Runtime::take_newest_catalog() {
+  const std::string& moment = settings.effects().as_of;
+  const bool has_begun = mode.has_queried || transaction.has_written();
+  const bool is_past = !moment.empty() && (moment == mode.as_of || !has_begun);
+  if (!is_past && has_newest_catalog()) return;
+  if (is_past || mode.has_queried) {
+    (void)take_snapshot();
+    return;
+  }
+  (void)latest_catalog();
+  frame_->view_ = latest_view_;
+  frame_->newer_rights_.reset();
+  frame_->kept_types_.reset();
+  frame_->newer_labels_ = nullptr;
+  frame_->label_catalogs_.clear();
+}
+
+// A stable function has its caller's snapshot, which may be older than the transaction's own DDL.
+void Runtime::follow(const txn::Snapshot& snapshot) {
+  const std::uint64_t writes = snapshot.view().own_writes;
+  if (!frame_->fixed_snapshot_) {
+    writes_with_all_edits_ = std::min(writes_with_all_edits_, writes);
+  } else if (transaction.changed_catalog() && writes < writes_with_all_edits_) [[unlikely]] {
+    if (earlier_view_.only_writes != writes || earlier_view_.edits != catalog_edits_ ||
+        earlier_view_.catalog->version != snapshot.catalog_version()) {
+      earlier_view_ = {.catalog = load_catalog(transaction, snapshot, frame_->view_.catalog.get()),
+                       .edits = catalog_edits_,
+                       .only_writes = writes};
+    }
+    frame_->view_ = earlier_view_;
+    return;
+  }
+  if (!is_current(frame_->view_, snapshot.catalog_version())) [[unlikely]]
+    refresh(frame_->view_, snapshot);
 }
 
 void Runtime::go_back() {
@@ -120,8 +157,7 @@ txn::Snapshot Runtime::take_snapshot() {
   txn::Snapshot snapshot = frame_->fixed_snapshot_ ? transaction.share(transaction, frame_->fixed_snapshot_)
                                                    : must(transaction.snapshot());
   mode.has_queried = true;
-  if (!is_current(frame_->view_, snapshot.catalog_version())) [[unlikely]]
-    refresh(frame_->view_, snapshot);
+  follow(snapshot);
   frame_->kept_types_.reset();
   if (!frame_->label_catalogs_.empty()) [[unlikely]] {
     frame_->newer_labels_ = nullptr;

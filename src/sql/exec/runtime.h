@@ -143,6 +143,8 @@ class Runtime final : public Environment {
   void require_not_for_index() const;
   // Whether a new snapshot would have the same catalog().
   [[nodiscard]] bool has_newest_catalog();
+  // Makes it so. Before the first query that takes no snapshot, which a LOCK may yet have to precede.
+  void take_newest_catalog();
   // Whether a subscription writes through this session.
   [[nodiscard]] bool is_replica() const { return settings.effects().is_replica; }
   // Whether the statement stands for one row's change on a publisher. It then changes one row at most, even
@@ -158,7 +160,10 @@ class Runtime final : public Environment {
   // As of now, at either isolation level. Valid until the next call.
   const CatalogPtr& latest_catalog();
   // After the transaction has changed the catalog, or undone a change.
-  void catalog_changed() { ++catalog_edits_; }
+  void catalog_changed() {
+    ++catalog_edits_;
+    writes_with_all_edits_ = UINT64_MAX;
+  }
   // Throws 40001 if the table is no longer as `seen` has it, for a writer would miss a new index. Likewise
   // if a column's domain has another default, or a default partition has a new sibling.
   void require_unchanged(const Catalog& seen, const Object& table);
@@ -296,6 +301,7 @@ class Runtime final : public Environment {
   [[nodiscard]] std::optional<std::string> routine_name(TypeId kind, Oid oid) const;
   [[nodiscard]] bool is_current(const CatalogView& view, std::uint64_t version) const;
   void refresh(CatalogView& view, const txn::Snapshot& snapshot);
+  void follow(const txn::Snapshot& snapshot);
   void take_labels_of(const CatalogPtr& newer);
   [[nodiscard]] std::vector<Oid> schemas_meant(const Catalog& in, std::string_view schema) const;
   [[nodiscard]] const Catalog& rights(const Catalog& in) const;
@@ -311,7 +317,10 @@ class Runtime final : public Environment {
   StatementFrame outermost_{services.workspace, account};
   StatementFrame* frame_ = &outermost_;
   CatalogView latest_view_;
+  CatalogView earlier_view_;  // The last that had `only_writes`.
   std::uint64_t catalog_edits_ = 1;
+  std::uint64_t writes_with_all_edits_ =
+      UINT64_MAX;  // Those that the first snapshot after the last edit saw.
   std::map<Oid, std::int64_t> sequence_values_;
   Oid last_sequence_ = 0;
 };

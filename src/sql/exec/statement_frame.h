@@ -34,6 +34,8 @@ struct CatalogView {
   CatalogPtr catalog;
   std::uint64_t edits = 0;  // Zero for a committed version.
   CatalogPtr lent;          // See Runtime::lend_catalog().
+  // If it may lack some of those edits: how many of the transaction's writes its snapshot sees.
+  std::optional<std::uint64_t> only_writes;
 };
 
 class StatementFrame {

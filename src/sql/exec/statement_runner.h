@@ -33,6 +33,8 @@ class NestedStatement {
   [[nodiscard]] virtual std::span<const OutputColumn> columns() const = 0;
   [[nodiscard]] virtual bool returns_rows() const = 0;
   [[nodiscard]] virtual bool writes() const = 0;  // It is an INSERT, an UPDATE or a DELETE.
+  // It is still running, and locks rows or is volatile.
+  [[nodiscard]] virtual bool has_effects() = 0;
   // Before the first row, if the caller will run other statements before the last. A write then runs to its
   // end.
   virtual void expect_steps() = 0;

@@ -284,7 +284,7 @@ void Activation::assign_row(std::span<const Place> targets, const Fields& row) {
 // --- Expressions
 
 const CatalogPtr& Activation::present_catalog() {
-  if (must_catch_up_ && is_volatile() && !runtime_.has_newest_catalog()) (void)runtime_.take_snapshot();
+  if (must_catch_up_ && is_volatile()) runtime_.take_newest_catalog();
   return runtime_.shared_catalog();
 }
 

@@ -125,6 +125,7 @@ class Activation {
   const Program& program_;
   RowStore* rows_;
   bool may_commit_;
+  const bool is_atomic_ = !may_commit_;  // As a whole, whatever block it is in.
   MemoryCharge memory_;
   std::size_t held_bytes_ = 0;
   Few<Cell> cells_;

@@ -261,6 +261,7 @@ void run_do_block(Runtime& runtime, const PgQuery__DoStmt& statement, bool may_c
     const std::unique_ptr<Program> program = routine::compile(runtime, block);
     Activation(runtime, *program, nullptr, may_commit).run(std::span<const Value>());
   });
+  runtime.heed_lock_timeout();
 }
 
 std::optional<std::vector<Value>> call_trigger(Runtime& runtime, Oid function, const TriggerEvent& event,

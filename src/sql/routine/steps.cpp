@@ -35,8 +35,8 @@ class RowsAhead {
     values_.clear();
     arena_.reset();
     taken_ = 0;
-    for (std::size_t left = std::exchange(batch_, kLaterBatch); left > 0 && arena_.reserved_bytes() < kMiB;
-         --left) {
+    for (std::size_t left = std::exchange(batch_, kLaterBatch);
+         left > 0 && (arena_.reserved_bytes() < kMiB || query_.has_effects()); --left) {
       const Value* row = query_.next();
       if (row == nullptr) return;
       for (const Value value : std::span(row, query_.columns().size()))
@@ -171,7 +171,7 @@ Activation::Flow Activation::perform(const ForRange& loop) {
 Activation::Flow Activation::perform(const ForRows& loop) {
   const std::unique_ptr<NestedStatement> query = start_query(loop.source);
   query->expect_steps();
-  RowsAhead rows(*query, runtime_.memory, may_commit_);
+  RowsAhead rows(*query, runtime_.memory, !is_atomic_);
   bool is_first = true;
   return repeat(loop, true, [&] {
     const Value* row = rows.next();
@@ -281,6 +281,7 @@ Activation::Flow Activation::perform(const EndTransaction& step) {
         .with_hint(
             "Only a CALL or DO outside a transaction block may do that, and not in a block with EXCEPTION.");
   }
+  runtime_.heed_lock_timeout();  // For the deferred checks.
   runtime_.runner->end_transaction(step.commits);
   runtime_.routine_steps =
       0;  // That has checked. A call that now only returns must not be reported as cancelled.

@@ -74,6 +74,10 @@ class NestedStatements::Running final : public NestedStatement {
            (NODE_IS(*portal_.prepared->node, SELECT_STMT) && has_writes_in_with(*portal_.prepared->node));
   }
   [[nodiscard]] bool returns_rows() const override { return portal_.prepared->columns.has_value(); }
+  [[nodiscard]] bool has_effects() override {
+    return is_running() &&
+           (portal_.plan().execution.is_volatile || !portal_.plan().execution.write_action.empty());
+  }
   [[nodiscard]] bool writes() const override {
     const Node& node = *portal_.prepared->node;
     return NODE_IS(node, INSERT_STMT) || NODE_IS(node, UPDATE_STMT) || NODE_IS(node, DELETE_STMT);

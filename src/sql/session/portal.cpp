@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
+
 namespace tideline::sql {
 namespace {
 
@@ -19,6 +21,18 @@ class Executing {
  private:
   StatementFrame& frame_;
 };
+
+// A table that was attached since an old snapshot has rows in it, which the statement would pass over.
+void require_none_attached(const Plan& plan) {
+  for (const auto& [relation, mode] : plan.locks) {
+    const Table* top = plan.newer_rights->find_table(relation);
+    if (mode == txn::LockMode::kRead || top == nullptr) continue;
+    for (const Table* now : tree_of(*plan.newer_rights, *top)) {
+      const Table* seen = plan.execution.catalog->find_table(now->oid);
+      if (seen != nullptr && seen->partition_of != now->partition_of) throw changed_definition(*top);
+    }
+  }
+}
 
 }  // namespace
 
@@ -66,6 +80,8 @@ void Portal::lock_and_take_snapshot() {
     }
   }
   require_writable_as_seen(plan_->locks, *plan_->execution.catalog, runtime_);
+  if (plan_->newer_rights && (!NODE_IS(*prepared->node, INSERT_STMT) || plan_->execution.has_inner_writes))
+    require_none_attached(*plan_);
 }
 
 void Portal::start(std::unique_ptr<Plan> plan) {
