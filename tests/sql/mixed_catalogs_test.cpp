@@ -49,6 +49,7 @@ TEST_F(MixedCatalogTest, ANameThatHasPassedToAnother) {
   expect_retry("ALTER TABLE k ALTER n TYPE numeric", "CREATE TABLE alike (LIKE k)");
   given("CREATE INDEX i ON t (rate(a))");
   expect_retry("DROP INDEX i", rate + "'SELECT 3'");
+  expect_retry(rate + "'SELECT 4'", "ALTER TABLE t ADD g int GENERATED ALWAYS AS (rate(a)) STORED");
 }
 
 TEST_F(MixedCatalogTest, AProcedureTakesItsSnapshotAfterItsLocks) {

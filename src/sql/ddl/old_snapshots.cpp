@@ -31,6 +31,16 @@ bool has_dropped_index_with_calls(const Catalog& seen, const Catalog& newest) {
   return false;
 }
 
+// Any function may call it, and so fill a generated column or pass a check by its old body.
+bool has_replaced_function(const Catalog& seen, const Catalog& newest) {
+  return std::ranges::any_of(seen.routines, [&](const auto& entry) {
+    const Routine& then = *entry.second;
+    const Routine* now = find_routine(newest, then.oid);
+    return now != nullptr &&
+           (now->body != then.body || now->strict != then.strict || now->settings != then.settings);
+  });
+}
+
 }  // namespace
 
 void require_same_partitions(const Catalog& seen, const Catalog& newest, Oid table,
@@ -55,6 +65,11 @@ void require_fitting_snapshot(const Catalog& seen, const Catalog& newest, const 
     return now != nullptr &&
            (now->name != then->name || schema_name(newest, now->schema) != schema_name(seen, then->schema));
   };
+  const auto is_table_with_calls = [&](Oid oid) {
+    return seen.tables.contains(oid) && seen.tables.at(oid)->calls_routines;
+  };
+  if (std::ranges::any_of(changed, is_table_with_calls) && has_replaced_function(seen, newest))
+    throw definition_conflict();
   if (!is_whole(seen) || !has_unique_names(seen) || std::ranges::any_of(relied_on, was_renamed) ||
       (std::ranges::any_of(changed, is_function_or_type) && has_dropped_index_with_calls(seen, newest)))
     throw definition_conflict();
