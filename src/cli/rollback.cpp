@@ -296,6 +296,12 @@ Result<> roll_back_running(const RollbackFlags& flags) {
   TRY(ask(flags, before, plan.target));
 
   merge_patches(link, survey);
+  // The request names the plan's timeline, so it would bring an abandoned history back.
+  if (const ShardRecord present = TRY(link.store().read(before.name));
+      present.last_rollback() != before.last_rollback() || present.last_loss() != before.last_loss())
+    return fail(
+        ErrorCode::kConflict,
+        "the shard has gone back since this plan was made, so this command changes nothing; run it again");
   request["dry_run"] = false;
   // Until here, a signal ends the command. Now it hangs up, which stops the leader.
   ProgressLine progress;

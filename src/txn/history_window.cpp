@@ -132,13 +132,14 @@ Result<> HistoryWindow::list_new_commits() {
   return chronicle_.put(space, first);
 }
 
-// The task may be held up anywhere. So the time that has passed is measured from inside the two readings.
+// The task may be held up anywhere. So a step is judged by the least time that can have passed between two
+// readings, and what it makes unclear by the most.
 void HistoryWindow::watch_clock() {
-  const auto passed = std::chrono::floor<WallTime::duration>(now() - clock_read_at_);
-  const WallTime expected = clock_showed_ + passed;
-  clock_showed_ = wall_now();
-  clock_read_at_ = now();
-  if (clock_showed_ + kLeastClockStep < expected) clock_steps_.push_back({clock_showed_ - passed, expected});
+  const ClockReading last = std::exchange(clock_, {});
+  const auto least = std::chrono::floor<WallTime::duration>(clock_.before - last.after);
+  const auto most = std::chrono::ceil<WallTime::duration>(clock_.after - last.before);
+  if (clock_.showed + kLeastClockStep < last.showed + least)
+    clock_steps_.push_back({clock_.showed - most, last.showed + most});
 }
 
 bool HistoryWindow::has_noted_unclear_times() {

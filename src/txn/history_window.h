@@ -32,6 +32,12 @@ class HistoryWindow {
   [[nodiscard]] std::optional<HistoryStart> start() const;
 
  private:
+  struct ClockReading {
+    Instant before = now();
+    WallTime showed = wall_now();
+    Instant after = now();
+  };
+
   void run_in_background(const std::stop_token& stop);
   [[nodiscard]] bool is_off() const;
   [[nodiscard]] std::uint64_t affordable_bytes() const;
@@ -61,8 +67,7 @@ class HistoryWindow {
   std::atomic<bool> follows_predecessor_ = false;
 
   Mutex clock_mutex_;
-  WallTime clock_showed_ GUARDED_BY(clock_mutex_) = began_at_;
-  Instant clock_read_at_ GUARDED_BY(clock_mutex_) = now();
+  ClockReading clock_ GUARDED_BY(clock_mutex_);
   std::vector<UnclearTimes> clock_steps_ GUARDED_BY(clock_mutex_);  // Not yet stored.
 
   mutable Mutex start_mutex_;  // So that a report never waits for a round.

@@ -1,5 +1,7 @@
 """What else may happen while a rollback runs, or after its leader has died."""
 
+import os
+import subprocess
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -94,6 +96,25 @@ def test_writes_resume_if_the_primary_could_not_tell_etcd_of_the_rollback(steady
     command.terminate()
     shard.await_state("n2", "primary")
     shard.sql("INSERT INTO payments VALUES (2, 2)")
+
+
+def test_a_rollback_that_waited_for_its_answer_does_not_undo_another(steady_shard):
+    shard = steady_shard
+    make_a_mistake(shard)
+    shard.run("restore-point", "late")
+    terminal, its_end = os.openpty()
+    words = [PROGRAM, "rollback", "n2", "--to-name", "late", *shard.flags]
+    with subprocess.Popen(words, stdin=its_end, stdout=subprocess.PIPE, stderr=its_end, text=True) as waiting:
+        try:
+            assert any("Next primary" in line for line in waiting.stdout)
+            shard.run(*ROLL_BACK)
+            shard.run("status", "--wait", "60s")
+        finally:
+            os.write(terminal, b"yes\n")
+    assert waiting.returncode == 1
+    for descriptor in (terminal, its_end):
+        os.close(descriptor)
+    assert shard.sql(PAID) == [(1,)]
 
 
 @pytest.mark.parametrize("crosses_a_switchover", [False, True])
