@@ -24,7 +24,7 @@ Result<> require_two_whole_copies(const ShardRecord& record, Reports reports, co
   };
   if (std::ranges::count_if(reports, counts) >= 2) return {};
   const bool is_last = record.members.size() == 2;
-  const bool is_no_copy = record.is_barred(name) || (leaving != nullptr && !leaving->sound);
+  const bool is_no_copy = leaving != nullptr ? !leaving->sound : record.is_barred(name);
   if (record.growing || (is_no_copy && !is_last)) return {};
   return fail(ErrorCode::kConflict, "without {}, {}. So it keeps its place; {}, or pass --accept-one-copy",
               name,

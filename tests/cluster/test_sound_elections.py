@@ -2,11 +2,14 @@
 
 import signal
 import time
+import tomllib
 
 import harness
 import pytest
 from harness import eventually
 from real_shard import Machines
+
+from tests.torture.links import Links
 
 
 def start_machines(machines, folder, *spares, settings=()):
@@ -103,3 +106,22 @@ def test_a_replacement_that_starts_late_joins_the_sync_set(machines, folder, spa
     machines.power_off("n3")
     machines.start("n4", "serve")
     machines.await_sync_set("n4")
+
+
+def test_a_standby_that_cannot_read_etcd_follows_two_changes_of_primary(steady_shard):
+    shard, links = steady_shard, Links()
+    [endpoint] = tomllib.loads((shard.dir / "shard.toml").read_text())["etcd_endpoints"]
+    relay = links.route("n3", "etcd", ("127.0.0.1", int(endpoint.rpartition(":")[2])))
+    shard.run("cluster", "stop", "n3")
+    shard.await_sync_set("n2")
+    shard.run("cluster", "start", "n3", "--set", f"etcd_endpoints=https://{relay}")
+    shard.await_state("n3", "standby")
+    shard.await_sync_set("n2", "n3")
+    links.cut([("n3", "etcd")], loudly=True)
+    shard.run("switchover", "--to", "n2")
+    shard.await_sync_set("n1", "n3")
+    shard.sql(harness.Payments.TABLE)
+    shard.await_replay()
+    shard.kill("n2")
+    shard.await_state("n1", "primary")
+    shard.sql("INSERT INTO payments VALUES (1, 5)", node="n1")

@@ -21,5 +21,16 @@ TEST(WholeCopies, ANodeThatLacksPagesMakesUpOnlyForItsLike) {
   EXPECT_TRUE(require_two_whole_copies(record, reports, "n2"));
 }
 
+TEST(WholeCopies, ABarredNodeStaysWhileItHasTheOnlyOtherCopy) {
+  ShardRecord record = ShardRecord::fresh("main", {{"n1"}, {"n2"}, {"n3"}});
+  record.barred = {"n3"};
+  std::vector<NodeReport> reports;
+  for (const char* name : {"n1", "n3", "n2"})
+    reports.push_back({.name = name, .end = Lsn(100), .sound = true});
+  EXPECT_TRUE(require_two_whole_copies(record, reports, "n3"));
+  reports.pop_back();
+  EXPECT_FALSE(require_two_whole_copies(record, reports, "n3"));
+}
+
 }  // namespace
 }  // namespace tideline

@@ -235,8 +235,11 @@ class Follower {
   // A rollback takes a timeline of its own before its election, and only the record tells it from a failover.
   bool may_have_missed_rollback() const {
     const std::uint64_t known = links_.records.known()->claimed.number;
+    const History own = standing_.report().history;
     return std::ranges::any_of(primary_.history.entries(), [&](const History::Entry& entry) {
-      return known < entry.timeline.number && entry.timeline.number < turn_.timeline.number;
+      const bool has_followed =
+          std::ranges::count(own.entries(), entry.timeline, &History::Entry::timeline) > 0;
+      return !has_followed && known < entry.timeline.number && entry.timeline.number < turn_.timeline.number;
     });
   }
 
