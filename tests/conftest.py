@@ -83,14 +83,17 @@ def run_dirs():
     ):
         os.chmod(path, 0o1777)  # Some nodes run as another user.
         patch.setenv("TIDELINE_RUN_DIR", path)
+        patch.setenv("TIDELINE_MARK_DIR", path)
         yield path
 
 
 @pytest.fixture(autouse=True)
 def run_dir(run_dirs, monkeypatch):
+    """All that the machine knows of a single node's position, in memory and on disk."""
     path = Path(tempfile.mkdtemp(dir=run_dirs))
     path.chmod(0o1777)
     monkeypatch.setenv("TIDELINE_RUN_DIR", str(path))
+    monkeypatch.setenv("TIDELINE_MARK_DIR", str(path))
     return path
 
 

@@ -2,6 +2,7 @@
 // one, then the other. So once it has returned, either file may lose a block or go back in time, and nothing
 // is forgotten, least of all a promise. Each file has two slots that take turns, so that a crash tears
 // neither file's last state. They are overwritten in place, so a full disk does not matter.
+// The lock file then takes the update's number, which shows it if both go back in time.
 // A slot is one piece of the file, or with a very long history several: the two slots' pieces alternate.
 #include "log/control.h"
 
@@ -30,7 +31,8 @@ constexpr Format kFormatWithOrigin{"TIDECTRL", 7};  // An older program would ta
 constexpr Format kFormatWithMark{"TIDECTRL", 6};    // Only while a resync is unfinished.
 constexpr Format kFormat{"TIDECTRL", 5, 4};         // Version 4 has only lower bounds for digests.
 constexpr Format kFormatWithoutDigests{"TIDECTRL", 3, 1};  // Version 1 names no patches either.
-constexpr std::size_t kPieceBytes = 512 * kKiB;            // Room for some 25,000 timelines.
+constexpr Format kCountFormat{"TLCTLNUM", 1};
+constexpr std::size_t kPieceBytes = 512 * kKiB;  // Room for some 25,000 timelines.
 constexpr Duration kFullDiskRetry = 50ms;
 constexpr std::size_t kLongestReason = 4 * kKiB;
 // A sequence number's low bits count updates. The others are drawn when a state is made anew, since counts
@@ -237,6 +239,21 @@ Result<> replace_with_unusable(const Path& data_dir, const Error& damage) {
 struct FolderLock {
   std::unique_ptr<HeldFolder> folder;  // First, so that the lock is known to be in it.
   File file;
+
+  // It only ever trails the control files, so a full disk may leave it behind.
+  [[nodiscard]] Result<> note_update(std::uint64_t sequence) const {
+    const Result<> written = file.write_at(0, kCountFormat.seal(bytes_of(sequence)));
+    if (written) return file.sync();
+    return written.error().code == ErrorCode::kDiskFull ? Result<>() : written;
+  }
+
+  [[nodiscard]] Result<> require_no_later_update(std::uint64_t sequence) const {
+    const Bytes sealed = read_file(file.path()).value_or(Bytes());
+    const auto noted = Decoder(kCountFormat.open(sealed).value_or(ByteView())).get<std::uint64_t>();
+    if (noted <= sequence || noted >> kCountBits != sequence >> kCountBits) return {};
+    return fail(ErrorCode::kCorrupt, "both control files of {} are older than its other files",
+                file.path().parent_path().string());
+  }
 };
 
 class ControlFile final : public Control {
@@ -272,6 +289,7 @@ class ControlFile final : public Control {
     auto written = own_.write_once_there_is_room(sealed);
     if (written) written = fault_point("control.between_slots");
     if (written) written = (twin_ ? *twin_ : own_).write_once_there_is_room(sealed);
+    if (written) written = lock_.note_update(next.sequence);
     // The disk may now hold either state, and only a restart finds out which.
     if (!written) panic(written.error().message);
     if (next.state.history != slot_.state.history) kept_->set_history(next.state.history);
@@ -302,6 +320,7 @@ Result<std::unique_ptr<Control>> open_locked(const Path& data_dir, FolderLock& l
   Newest newest = TRY(read_newest(file));
   Copy own{std::move(file), newest.other_index};
   std::optional<Copy> twin = TRY(open_twin(data_dir, newest.slot));
+  TRY(lock.require_no_later_update(newest.slot.sequence));
   const Bytes sealed = encode(newest.slot);
   TRY(make_room(own.file, sealed));
   if (twin) TRY(make_room(twin->file, sealed));

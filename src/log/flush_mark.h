@@ -1,5 +1,5 @@
-// What a flush can leave in its segment's header: how far the log was durable when it began. A log that ends
-// before such a mark was damaged, since a power cut tears only the flush that is under way.
+// What each flush leaves in its segments' headers once it is durable, and before it counts. A log that ends
+// before such a mark was damaged, since a power cut tears only a flush that has none yet.
 #pragma once
 
 #include "log/history.h"

@@ -191,8 +191,7 @@ Result<bool> LogKeeper::step() {
   measure_rate(flushed);
   const Space found = TRY(space());
   update_admission(flushed, found);
-  if (!collector_ && control_.kept().files().bytes() > 0)
-    collector_.emplace(control_.kept(), segments_.bin(), options_);
+  if (!collector_ && start() > Lsn()) collector_.emplace(control_.kept(), segments_.bin(), options_);
   TRY(empty_bin(found));
   TRY(record_reach());
   // Retiring comes first, as it may yield the very segment that is wanted.

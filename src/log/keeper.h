@@ -137,7 +137,7 @@ class LogKeeper {
   Instant measured_at_ = now();
   Lsn reach_recorded_;
   Instant reach_recorded_at_ = now();
-  std::optional<Collector> collector_;  // Once a file is kept.
+  std::optional<Collector> collector_;  // Once a file may have been kept.
 
   Mutex wake_mutex_;
   CondVar wake_;

@@ -32,6 +32,7 @@ struct KeptStatistics {
   std::uint64_t files = 0;
   std::uint64_t needed_records = 0;  // As last counted.
   std::uint64_t moved_bytes = 0;     // By collection, since the process began.
+  std::uint64_t lost_records = 0;    // Needed ones whose file is missing or cut short, as last counted.
 };
 
 // One for each data folder: Control::kept(). It works whether or not the log is open. Thread-safe.

@@ -64,6 +64,13 @@ Result<Lsn> find_end(const Segments& segments, const ControlState& state) {
   return end;
 }
 
+Lsn reach_under(const History& history, FlushMark mark) {
+  const auto& entries = history.entries();
+  const auto entry = std::ranges::find(entries, mark.timeline, &History::Entry::timeline);
+  if (entry == entries.end()) return {};
+  return entry + 1 == entries.end() ? mark.durable : std::min(mark.durable, entry[1].start);
+}
+
 Result<> record_restart(Control& control, Lsn start, const History& history) {
   return control.update([&](ControlState& state) {
     state.history = history;
@@ -76,14 +83,16 @@ Result<> cannot_flush() { return fail(ErrorCode::kDiskFull, "the log cannot be f
 
 class SegmentedLog final : public Log {
  public:
-  SegmentedLog(Control& control, std::unique_ptr<Segments> segments, Lsn end, const LogOptions& options)
+  SegmentedLog(Control& control, std::unique_ptr<Segments> segments, Lsn end, FlushMark found,
+               const LogOptions& options)
       : control_(control),
         segments_(std::move(segments)),
         ring_(options.buffer_bytes),
         written_(end),
         flushed_(end),
         saved_(control.state().redo),
-        keeper_(control, *segments_, flushed_, options) {}
+        keeper_(control, *segments_, flushed_, options),
+        once_flushed_(reach_under(control.state().history, found)) {}
   ~SegmentedLog() override { control_.kept().set_recent_log(nullptr); }
 
   Result<> begin() {
@@ -171,6 +180,7 @@ class SegmentedLog final : public Log {
       state.log_reached = cut;
     }));
     if (cut < end()) continue_at(cut, block);
+    once_flushed_ = std::min(once_flushed(), before.history.fork_from(history));
     set_history(history);
     return {};
   }
@@ -198,19 +208,16 @@ class SegmentedLog final : public Log {
     continue_at(start, {});
     set_history(history);
     saved_.reset(start);
+    once_flushed_ = Lsn();
     TRY(fault_point("log.restart.before_removal"));
     return segments_->restart_at(start);
   }
 
-  Result<> mark_flushes(Timeline timeline) override {
+  Result<> set_witness(Witness witness) override {
     const std::lock_guard lock(flush_mutex_);
-    marked_ = timeline;
-    return record_reach(flushed_.get());
-  }
-
-  void stop_marking_flushes() override {
-    const std::lock_guard lock(flush_mutex_);
-    marked_.reset();
+    if (witness) TRY(witness(mark_at(flushed_.get())));
+    witness_ = std::move(witness);
+    return {};
   }
 
   Result<std::size_t> read(Lsn from, Lsn limit, ByteSpan into) override {
@@ -269,6 +276,7 @@ class SegmentedLog final : public Log {
 
   History history() const override { return *shared_history(); }
   Lsn start() const override { return keeper_.start(); }
+  Lsn once_flushed() const override { return once_flushed_; }
   Lsn end() const override { return ring_.end(); }
   const Watermark& written() const override { return written_; }
   const Watermark& flushed() const override { return flushed_; }
@@ -344,7 +352,10 @@ class SegmentedLog final : public Log {
     const std::lock_guard lock(history_mutex_);
     history_ = std::make_shared<const History>(history);
     timeline_ = history.timeline_from(end());
+    witness_ = nullptr;
   }
+
+  FlushMark mark_at(Lsn durable) const { return {shared_history()->timeline_until(durable), durable}; }
 
   void continue_at(Lsn end, ByteView block) {
     ring_.reset(end, block);
@@ -440,10 +451,9 @@ class SegmentedLog final : public Log {
     std::fill_n(store_raw(padded.data(), partial), padded.size() - partial.size(), 0);
     const auto [first, wrapped] = ring_.view(block_start(from), last);
     const std::array parts{first, wrapped, view_of(padded)};
-    std::optional<FlushMark> mark;
-    if (marked_ == timeline_) mark = {shared_history()->timeline_until(from), from};
+    const FlushMark mark = mark_at(std::max(to, once_flushed()));
     while (!TRY(segments_->write(block_start(from), parts, mark))) TRY(keeper_.cover(block_end(to), true));
-    return {};
+    return witness_ ? witness_(mark) : Result<>();
   }
 
   void notify(void (LogObserver::*event)(Lsn), Lsn position) {
@@ -462,14 +472,15 @@ class SegmentedLog final : public Log {
   Watermark saved_;
   DiskReader disk_{*segments_, flushed_};
   LogKeeper keeper_;
+  std::atomic<Lsn> once_flushed_;
 
   mutable Mutex history_mutex_;
   std::shared_ptr<const History> history_;  // Guarded by history_mutex_.
   Mutex observer_mutex_;
   LogObserver* observer_ = nullptr;  // Guarded by observer_mutex_.
 
-  Mutex flush_mutex_;               // Held through each flush, cut and restart.
-  std::optional<Timeline> marked_;  // Guarded by flush_mutex_.
+  Mutex flush_mutex_;  // Held through each flush, cut and restart.
+  Witness witness_;    // Guarded by flush_mutex_.
   AlignedBuffer last_block_{kDirectAlignment};
   std::atomic<bool> stalled_ = false;
   std::atomic<std::uint64_t> flushes_ = 0;
@@ -500,7 +511,7 @@ Result<std::unique_ptr<Log>> Log::open(Control& control, const LogOptions& optio
   }
   TRY(cut_abandoned_files(control.kept().files().folder(), state.history));
   TRY(segments->remove_strays(state.log_start));
-  auto log = std::make_unique<SegmentedLog>(control, std::move(segments), end, options);
+  auto log = std::make_unique<SegmentedLog>(control, std::move(segments), end, mark, options);
   TRY(log->begin());
   return log;
 }

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "log/control.h"
+#include "log/flush_mark.h"
 #include "log/record.h"
 #include "log/retention.h"
 #include "log/source.h"
@@ -124,10 +125,10 @@ class Log : public LogSource {
   // same control update, the redo pointer and the ceiling become `start`, and all patches are dropped.
   [[nodiscard]] virtual Result<> restart_at(Lsn start, const History& history) = 0;
 
-  // For a primary that saves on this disk alone: each flush of that timeline leaves a FlushMark, at the cost
-  // of one more block. The control file vouches for the flushes so far.
-  [[nodiscard]] virtual Result<> mark_flushes(Timeline timeline) = 0;
-  virtual void stop_marking_flushes() = 0;
+  // For a primary that saves on this disk alone: no flush of the present timeline counts until `witness` has
+  // stored its mark elsewhere. It hears at once of the flushes so far. Null ends that.
+  using Witness = std::function<Result<>(FlushMark)>;
+  [[nodiscard]] virtual Result<> set_witness(Witness witness) = 0;
 
   // Fills `into` with log as it is stored: not verified, nor cut at records. It must end by written().
   [[nodiscard]] virtual Result<> read_raw(Lsn from, ByteSpan into) = 0;
@@ -140,6 +141,9 @@ class Log : public LogSource {
 
   [[nodiscard]] virtual History history() const = 0;
   [[nodiscard]] virtual Lsn start() const = 0;
+  // How far it had been flushed when it was opened, less what was cut since. If that is past end(), damage
+  // has taken log that may be saved.
+  [[nodiscard]] virtual Lsn once_flushed() const = 0;
   // The end of the last reservation.
   [[nodiscard]] virtual Lsn end() const = 0;
   // Filled without gaps up to here; read() reaches this far. It rises when a flush begins, which is at once

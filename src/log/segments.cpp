@@ -42,11 +42,12 @@ Result<std::size_t> read_piece(const File& file, std::uint64_t offset, ByteSpan 
               file.path().string());
 }
 
-Result<> write_with_mark(const Transfer& log, Segments::Extent segment, FlushMark mark) {
+Result<> store_mark(const File& file, Segments::Extent segment, FlushMark mark) {
   HeaderBlock header;
   fill_header(header, segment, mark);
   const iovec block{header.bytes.data(), header.bytes.size()};
-  return write_all(std::array{log, Transfer{log.file, 0, {&block, 1}}});
+  TRY(write_all(std::array{Transfer{&file, 0, {&block, 1}}}));
+  return file.sync();
 }
 
 Result<FlushMark> mark_in(const Path& segment) {
@@ -217,7 +218,7 @@ Result<Lsn> Segments::find_bad_sector(Lsn from, Lsn to) const {
   return to;
 }
 
-Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts, std::optional<FlushMark> mark) {
+Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts, FlushMark mark) {
   Lsn until = from;
   for (const ByteView part : parts) until = until + part.size();
   {
@@ -226,6 +227,7 @@ Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts, std::opt
     written_until_ = std::max(written_until_, until);
   }
   std::vector<iovec> pieces;
+  std::vector<Extent> filled;
   while (from < until) {
     if (from < current_.start || from >= current_.end) {
       const std::optional<Extent> segment = find(from);
@@ -247,13 +249,15 @@ Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts, std::opt
       part_end = part_start;
     }
     const Transfer transfer{&current_file_, kHeaderBytes + from.bytes_since(current_.start), pieces};
-    TRY(mark ? write_with_mark(transfer, current_, *mark) : write_all({&transfer, 1}));
-    mark.reset();
+    TRY(write_all({&transfer, 1}));
     from = stop;
     if (from != until && from != current_.end) continue;
     TRY(fault_point("log.sync"));
     TRY(current_file_.sync());
+    if (from != until) filled.push_back(current_);
   }
+  for (const Extent segment : filled) TRY(store_mark(TRY(open_checked(segment, true)), segment, mark));
+  TRY(store_mark(current_file_, current_, mark));
   return true;
 }
 

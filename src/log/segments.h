@@ -56,9 +56,9 @@ class Segments {
   [[nodiscard]] Result<std::size_t> read(Lsn from, ByteSpan into) const;
   // The first block that cannot be read, or `to`.
   [[nodiscard]] Result<Lsn> find_bad_sector(Lsn from, Lsn to) const;
-  // Durable on return. False, having written nothing, if the chain is too short. The mark goes into the
-  // header of the segment that holds `from`, under the same sync.
-  [[nodiscard]] Result<bool> write(Lsn from, std::span<const ByteView> parts, std::optional<FlushMark> mark);
+  // Durable on return. False, having written nothing, if the chain is too short. The mark then goes into the
+  // header of each segment that was written, under a sync of its own.
+  [[nodiscard]] Result<bool> write(Lsn from, std::span<const ByteView> parts, FlushMark mark);
   [[nodiscard]] Result<> sync(Lsn from, Lsn to) const;
 
   // Adds a segment of about `size`, from the bin if it has one, unless the chain reaches `until` by now.

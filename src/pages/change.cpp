@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "pages/edit.h"
+#include "pages/body_check.h"
 #include "pages/parts.h"
 
 namespace tideline {
@@ -89,7 +89,7 @@ void Change::write(const WriteLatch& page, std::size_t offset, ByteView bytes) {
   find_differences(index_of(page), offset, bytes);
   if (runs_.size() == had) return;
   const std::size_t begin = runs_[had].begin;
-  patch_body(page.frame().page, begin, bytes.substr(begin - offset, runs_.back().end - begin));
+  patch_checked_body(page.frame().page, begin, bytes.substr(begin - offset, runs_.back().end - begin));
 }
 
 void Change::clear(const WriteLatch& page) {
@@ -131,7 +131,8 @@ void Change::encode(Out& out) {
     if (!page.cleared && page.run_count == 0) continue;
     const Frame& frame = *page.frame;
     put_edit_head(out, frame.id.load(std::memory_order_relaxed), stated_body_crc(frame.page), page.cleared,
-                  page.run_bytes);
+                  page.run_bytes + (page.cleared ? 0 : kBodyCheckBytes));
+    if (!page.cleared) put_body_check(out, kept_body_check(frame.page));
     for (const Run* const past = run + page.run_count; run != past; ++run)
       put_run(out, run->begin, stretch_of(frame, run->begin, run->end));
   }
@@ -158,7 +159,7 @@ Lsn Change::commit(RecordKind kind, ByteView note) {
   Placer<false> measured;
   encode(measured);
   const Reservation place = parts.log.reserve(note.size(), measured.size());
-  if (stamped_ != nullptr) patch_body(stamped_->page, stamp_offset_, bytes_of(place.end));
+  if (stamped_ != nullptr) patch_checked_body(stamped_->page, stamp_offset_, bytes_of(place.end));
   parts.log.fill(place, kind, note, [this, &place](char* start) {
     Placer<true> out(start);
     encode(out);

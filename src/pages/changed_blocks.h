@@ -31,7 +31,9 @@ class ChangedBlocks {
   void add(const Edit& edit) {
     if (edit.clears) return add_all();
     // Applying a malformed edit stops at the same run.
-    for_each_run(edit, [this](std::size_t offset, ByteView bytes) { add(offset, offset + bytes.size()); });
+    for_each_run(edit, [this](std::size_t offset, ByteView bytes) {
+      if (!bytes.empty()) add(offset, offset + bytes.size());
+    });
   }
 
   [[nodiscard]] std::size_t bytes() const {

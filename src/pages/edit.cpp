@@ -1,5 +1,7 @@
 #include "pages/edit.h"
 
+#include "pages/body_check.h"
+
 namespace tideline {
 
 void Edit::encode(Bytes& out) const {
@@ -27,7 +29,7 @@ bool apply_edit(char* page, bool torn, const Edit& edit, Lsn position) {
   if (!(recompute ? overwrite_body(page, edit) : for_each_run(edit, patch))) return false;
   const std::uint32_t actual = recompute ? compute_body_crc(page) : stated_body_crc(page);
   stamp_page(page, edit, position);
-  return actual == edit.body_crc;
+  return actual == edit.body_crc && (!torn || passes_body_check(page, edit));
 }
 
 }  // namespace tideline

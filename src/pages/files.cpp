@@ -114,7 +114,7 @@ Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::ui
     return fail(ErrorCode::kCorrupt, "{} holds {} pages, but held {}: a page file is missing or cut short",
                 files->folder_.string(), files->page_count(), synced_page_count);
   }
-  files->positions_->take_space(files->page_count());
+  TRY(files->positions_->take_space(files->page_count()));
   TRY(files->positions_->shrink(files->page_count()));
   return files;
 }

@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 #include <shared_mutex>
 
+#include "pages/body_check.h"
 #include "runtime/task.h"
 
 namespace tideline {
@@ -124,6 +125,8 @@ bool PendingEdits::shelve(const PagePin& pin, std::size_t had) {
   if (!frame.ready() || frame.changed.bytes() > limit) return false;
   Bytes& runs = task_local<ShelvedRuns>().bytes;
   runs.clear();
+  Encoder out(runs);
+  put_body_check(out, compute_body_check(frame.page));
   frame.changed.encode_runs(latch.body(), runs);
   {
     Slot slot(*this, pin.id());

@@ -298,7 +298,7 @@ Result<> PositionFile::record_written(PageId page, Lsn position) {
 
 // Only its version shows that such a page has changed, so it needs the digests.
 bool PositionFile::record_logged(PageId page, Lsn position) {
-  if (control_ == nullptr || short_of_space_ || number_of(page) >= page_count_) return false;
+  if (control_ == nullptr || number_of(page) >= page_count_) return false;
   const std::lock_guard lock(stripe_of(number_of(page) / kChunkVersions).mutex);
   Chunk* const chunk = load(number_of(page) / kChunkVersions, blocks_of(number_of(page))).value_or(nullptr);
   if (chunk == nullptr || chunk->lost) return false;
@@ -311,10 +311,6 @@ bool PositionFile::record_logged(PageId page, Lsn position) {
 // A version on its way to the journal may be neither of the two, but the redo pointer has not passed it.
 Result<> PositionFile::list_logged(const std::function<void(std::span<const Lsn>)>& visit,
                                    const std::stop_token& stop) {
-  // Without the journal, memory does not tell what a crash would leave while versions are being stored.
-  std::unique_lock<Mutex> syncing;
-  if (short_of_space_) syncing = std::unique_lock(sync_mutex_);
-  if (short_of_space_) TRY(store_chunks(0, chunk_count()));
   std::vector<Lsn> found;
   const auto add = [&](Lsn stored) {
     if (is_logged(stored)) found.push_back(position_in(stored));
@@ -408,13 +404,11 @@ Result<> PositionFile::grow(std::uint64_t page_count) {
   return {};
 }
 
-void PositionFile::take_space(std::uint64_t page_count) {
+Result<> PositionFile::take_space(std::uint64_t page_count) {
   const MutexLock lock(sync_mutex_);
   // A crash may have taken back growth that the journal names.
-  const Result<> grown = grow(std::max(page_count, journal_.page_limit()));
-  if (grown && journal_.take_least_space()) return;
-  short_of_space_ = true;
-  digests_.forgo();
+  TRY(grow(std::max(page_count, journal_.page_limit())));
+  return journal_.take_least_space();
 }
 
 // They become zeros like any other change first, so that cutting the files alters no digest.
@@ -628,11 +622,6 @@ Result<> PositionFile::store_recent() {
   const std::vector<Change> changes = recent_changes();
   TRY(raise_ceiling());
   TRY(even_out_copies());
-  if (short_of_space_) {
-    TRY(digests_.record());
-    settle(changes);
-    return store_all();
-  }
   // Where one sector takes all that the journal would hold, a later open is spared that.
   const auto sector_of = [](const Change& change) { return number_of(change.page) / kSectorVersions; };
   const bool is_one_sector = !changes.empty() && journal_.page_limit() == 0 &&
@@ -656,7 +645,7 @@ Result<> PositionFile::store_recent() {
 
 Result<> PositionFile::confirm() {
   const MutexLock lock(sync_mutex_);
-  if (control_ != nullptr && !short_of_space_) store_summaries();
+  if (control_ != nullptr) store_summaries();
   // A writer may have begun another sync since, and found no room. What it announced must stay.
   return batch_.empty() && uneven_.empty() ? digests_.record() : Result<>();
 }

@@ -72,9 +72,9 @@ class PositionFile {
   [[nodiscard]] Result<> learn_hole(PageId page, Lsn position);
   // Takes disk space for the versions below `page_count`. Those without any are not stored.
   [[nodiscard]] Result<> grow(std::uint64_t page_count);
-  // For a folder that is opened. If a full disk refuses that, or the journal's least space, versions are
-  // stored as far as they fit, and without digests.
-  void take_space(std::uint64_t page_count);
+  // For a folder that is opened, also for the journal's least space. Without that, a lost write could go
+  // unnoticed.
+  [[nodiscard]] Result<> take_space(std::uint64_t page_count);
   // Forgets the versions from `page_count` on. Nothing else may run meanwhile.
   [[nodiscard]] Result<> shrink(std::uint64_t page_count);
   // After kDiskFull, which btrfs can give even for an overwrite, it may be repeated.
@@ -180,7 +180,6 @@ class PositionFile {
   std::atomic<std::uint64_t> page_count_ = 0;  // Those that have disk space.
   std::uint64_t chunks_at_open_ = 0;           // Later ones had no versions.
   std::atomic<bool> lost_ = false;
-  std::atomic<bool> short_of_space_ = false;
   Control* const control_;
   // Every change writes these, and every miss reads those above.
   alignas(64) std::atomic<std::uint64_t> recent_count_ = 0;

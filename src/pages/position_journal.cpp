@@ -101,6 +101,7 @@ Result<PositionJournal> PositionJournal::open(const Path& data_dir, std::vector<
 
 Result<> PositionJournal::take_least_space() {
   for (const auto& twins : files_) {
+    TRY(fault_point("pages.journal_least_space"));
     for (const File& file : twins) TRY(extend_to(file, kLeastFileBytes));
   }
   return {};

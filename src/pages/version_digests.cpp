@@ -68,9 +68,7 @@ Result<> VersionDigests::announce(const Steps& steps) {
     const Family& family = families_[index];
     const auto step = steps.find(index);
     const std::uint64_t next = family.digest + (step != steps.end() ? step->second : 0);
-    const PositionSum entry =
-        family.stage == Stage::kAdopted ? pair_of(family.digest, next) : family.recorded;
-    entries.push_back(forgone_ ? 0 : entry);
+    entries.push_back(family.stage == Stage::kAdopted ? pair_of(family.digest, next) : family.recorded);
   }
   lock.unlock();
   return control_->update([&](ControlState& state) { state.version_digests = entries; });
@@ -79,11 +77,6 @@ Result<> VersionDigests::announce(const Steps& steps) {
 void VersionDigests::advance(const Steps& steps) {
   const MutexLock lock(mutex_);
   for (const auto& [family, step] : steps) families_[family].digest += step;
-}
-
-void VersionDigests::forgo() {
-  const MutexLock lock(mutex_);
-  forgone_ = true;
 }
 
 }  // namespace tideline

@@ -37,8 +37,6 @@ class VersionDigests {
   void advance(const Steps& steps);
   // Makes what was adopted and advanced durable.
   [[nodiscard]] Result<> record() { return announce({}); }
-  // For files that cannot take every version: from the next record on, any are admitted.
-  void forgo();
 
  private:
   enum class Stage : std::uint8_t { kUnread, kAdmitted, kAdopted };
@@ -51,7 +49,6 @@ class VersionDigests {
   Control* const control_;
   Mutex mutex_;
   std::vector<Family> families_ GUARDED_BY(mutex_);
-  bool forgone_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace tideline

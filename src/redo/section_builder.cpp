@@ -1,5 +1,6 @@
 #include "redo/section_builder.h"
 
+#include "pages/body_check.h"
 #include "redo/edit_lists.h"
 
 namespace tideline {
@@ -67,9 +68,12 @@ Result<> SectionBuilder::load_edited(Section& section, std::span<const ByteView>
   TRY(files_.read(reads));
   for (const auto [id, bytes] : reads) {
     const std::size_t index = index_in(section, id);
-    if (page_is_intact(id, bytes)) {
+    const bool intact = page_is_intact(id, bytes);
+    const bool written_torn = !section.torn.empty() && section.torn[index];
+    section.pages[index].was_torn = !intact || written_torn;
+    if (intact) {
       section.pages[index].position = std::max(section.pages[index].position, page_position(bytes));
-    } else if (!origin_.kept.of(id) && (section.torn.empty() || !section.torn[index])) {
+    } else if (!origin_.kept.of(id) && !written_torn) {
       return fail(ErrorCode::kIo, "page {} did not read back as it was written; check the disk",
                   number_of(id));
     }
@@ -85,7 +89,8 @@ void SectionBuilder::apply(Section& section, std::span<const ByteView> lists) {
       if (position <= page.position) return;
       if (page.state == State::kAway && !edit.clears) clear_page(page_at(section, index));
       (void)overwrite_body(page_at(section, index), edit);  // A malformed one shows in the checksum.
-      page = {position, edit.body_crc, State::kEdited};
+      page = {position, edit.body_crc, State::kEdited,
+              page.was_torn && !passes_body_check(page_at(section, index), edit)};
     });
   }
 }
@@ -93,13 +98,13 @@ void SectionBuilder::apply(Section& section, std::span<const ByteView> lists) {
 Result<> SectionBuilder::write(Section& section) {
   std::vector<PageBuffer> writes;
   for (std::size_t index = 0; index < section.pages.size(); ++index) {
-    const auto [position, body_crc, state] = section.pages[index];
+    const auto [position, body_crc, state, was_torn] = section.pages[index];
     if (state == State::kAway || state == State::kAsInFiles) continue;
     const auto [id, page] = writes.emplace_back(section.range.first + index, page_at(section, index));
     if (state == State::kFromBase) continue;
     stamp_page(page, {.page = id, .body_crc = body_crc}, position);
     // The last edit's checksum covers all that came before it.
-    const bool torn = compute_body_crc(page) != body_crc;
+    const bool torn = was_torn || compute_body_crc(page) != body_crc;
     if (torn) section.torn.resize(section.pages.size());
     if (!section.torn.empty()) section.torn[index] = torn;
     seal_page(id, page);

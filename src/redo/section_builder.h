@@ -26,6 +26,7 @@ struct Section {
     Lsn position;  // It needs no edit up to here.
     std::uint32_t body_crc = 0;
     State state = State::kAway;
+    bool was_torn = false;  // Until an edit's body check shows that it is mended.
   };
 
   PageRange range;

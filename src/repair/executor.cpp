@@ -227,7 +227,7 @@ Result<> Repair::resync(Sources sources, const std::stop_token& stop) {
   }));
   TRY(fault_point("resync.marked"));
   TRY(files->shrink(start.page_count));
-  if (!sound && !before.resync_mark && sources.kept)
+  if (!before.resync_mark && sources.kept)
     TRY(take_kept_values(control, *files, start.page_count, sources.kept, progress_));
   PageCopier copier(*files, sources, progress_, stop,
                     sound ? raising_consistency_point(control, sources.witness) : PageCopier::BeforeWrite());

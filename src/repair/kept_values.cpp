@@ -24,11 +24,13 @@ Result<> take_kept_values(Control& control, PageFiles& files, std::uint64_t page
       return std::move(answer).value_or(Bytes());  // 0.5.0 offers none.
     return fail(ErrorCode::kUnavailable, "reading from the source: {}", answer.error().message);
   };
+  // A sound node's pages must stay as they are, so it only gets back records that its versions name.
+  const bool sound = control.state().condition == Condition::kSound;
   return fetch_kept(control, ask_source, [&](std::span<const Record> records) -> Result<> {
     std::map<PageId, Lsn> versions;
     for (const Record& record : records) {
       TRY(for_each_edit(record.edits, [&](const Edit& edit) {
-        if (edit.clears && number_of(edit.page) < page_count) versions[edit.page] = record.end;
+        if (!sound && edit.clears && number_of(edit.page) < page_count) versions[edit.page] = record.end;
       }));
       progress.bytes_copied += record.end.bytes_since(record.start);
     }

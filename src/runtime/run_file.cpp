@@ -17,31 +17,42 @@
 namespace tideline {
 namespace {
 
+bool is_writable(const char* folder) { return faccessat(AT_FDCWD, folder, W_OK | X_OK, AT_EACCESS) == 0; }
+
 // On a disk, a store into a mapped file can wait for that disk, or end the process once it is full.
 bool is_usable_memory(const char* folder) {
   struct statfs facts{};
-  return statfs(folder, &facts) == 0 && facts.f_type == TMPFS_MAGIC &&
-         faccessat(AT_FDCWD, folder, W_OK | X_OK, AT_EACCESS) == 0;
+  return statfs(folder, &facts) == 0 && facts.f_type == TMPFS_MAGIC && is_writable(folder);
 }
 
+struct Places {
+  const char* variable;
+  Path usual;
+  bool (*is_usable)(const char* folder);
+  const char* shared;  // Any user may make a folder there.
+};
+
 // It does not depend on what systemd or a login sets, so a node that is started by hand finds the service's.
-Result<Path> run_folder() {
-  const char* chosen = std::getenv("TIDELINE_RUN_DIR");  // NOLINT(concurrency-mt-unsafe)
+Result<Path> choose_folder(const Places& places) {
+  const char* chosen = std::getenv(places.variable);  // NOLINT(concurrency-mt-unsafe)
   if (chosen != nullptr && *chosen != '\0') {
     TRY(make_directories(chosen));
     return chosen;
   }
-  constexpr const char* kUsual = "/run/tideline";
-  if (is_usable_memory("/run")) (void)mkdir(kUsual, S_IRWXU);
-  if (is_usable_memory(kUsual)) return kUsual;
+  if (places.is_usable(places.usual.parent_path().c_str())) (void)mkdir(places.usual.c_str(), S_IRWXU);
+  if (places.is_usable(places.usual.c_str())) return places.usual;
 
-  const Path own = fmt::format("/dev/shm/tideline-{}", geteuid());
+  const Path own = fmt::format("{}/tideline-{}", places.shared, geteuid());
   struct stat facts{};
   if ((mkdir(own.c_str(), S_IRWXU) != 0 && errno != EEXIST) || lstat(own.c_str(), &facts) != 0)
     return fail(file_error(errno, "making", own));
   if (!S_ISDIR(facts.st_mode) || facts.st_uid != geteuid())
     return fail(ErrorCode::kDenied, "{} is not this user's folder", own.string());
   return own;
+}
+
+Result<Path> run_folder() {
+  return choose_folder({"TIDELINE_RUN_DIR", "/run/tideline", is_usable_memory, "/dev/shm"});
 }
 
 // What root makes in the service's folder must stay the service's.
@@ -79,6 +90,11 @@ Result<std::shared_ptr<RunFile>> open_run_file(const std::string& name) {
   close(descriptor);
   return std::shared_ptr<RunFile>(static_cast<RunFile*>(TRY(words)),
                                   [](RunFile* file) { munmap(file, sizeof(RunFile)); });
+}
+
+Result<Path> mark_folder() {
+  if (stand_in != nullptr) return "/marks";
+  return choose_folder({"TIDELINE_MARK_DIR", "/var/lib/tideline-marks", is_writable, "/var/tmp"});
 }
 
 void remove_run_file(const std::string& name) {

@@ -7,7 +7,7 @@
 #include <memory>
 #include <string>
 
-#include "base/result.h"
+#include "runtime/file.h"
 
 namespace tideline {
 
@@ -17,5 +17,9 @@ using RunFile = std::array<std::atomic<std::uint64_t>, 8>;
 // user may write there; else /dev/shm/tideline-UID.
 [[nodiscard]] Result<std::shared_ptr<RunFile>> open_run_file(const std::string& name);
 void remove_run_file(const std::string& name);
+
+// For what belongs to the machine too, but must outlive a reboot. It is $TIDELINE_MARK_DIR; else
+// /var/lib/tideline-marks, if this user may write there; else /var/tmp/tideline-UID.
+[[nodiscard]] Result<Path> mark_folder();
 
 }  // namespace tideline

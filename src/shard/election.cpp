@@ -294,6 +294,12 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
                                           ? "start on the folder that was restored for that"
                                           : "put its pages back"));
     }
+    if (needed == Names{self} && own->owed > own->end && record.sync_set.empty()) {
+      return wait_because(
+          fmt::format("its log once reached {}, but is damaged at {}. To go on from there, run `tideline "
+                      "failover --accept-data-loss`",
+                      own->owed, own->end));
+    }
     const bool dispensable = needed.size() == 1 && still_needed(record, reports, needed).empty();
     return wait_because(fmt::format(
         "waiting for the log of {}, which may hold saved writes; if it is lost for good, run `tideline "

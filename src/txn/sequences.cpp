@@ -3,6 +3,7 @@
 #include <shared_mutex>
 
 #include "tree/tree.h"
+#include "txn/parts.h"
 
 namespace tideline::txn {
 namespace {
@@ -74,17 +75,39 @@ Result<std::optional<std::int64_t>> Sequences::next(PageCache& cache, TreeId seq
   return value;
 }
 
+Result<> Sequences::Entry::set(PageCache& cache, TreeId sequence, SequenceState to,
+                               const RangePayload& payload) {
+  logged_at = TRY(write_state(cache, sequence, to,
+                              payload.encode && to.called ? payload.encode(to.last, to.last) : Bytes()));
+  logged_values = 0;
+  state = to;
+  return {};
+}
+
 Result<> Sequences::set(PageCache& cache, TreeId sequence, SequenceState state, const RangePayload& payload,
                         Lsn& dependency) {
   const auto entry = entry_of(sequence);
   const std::lock_guard lock(entry->mutex);
-  entry->logged_at =
-      TRY(write_state(cache, sequence, state,
-                      payload.encode && state.called ? payload.encode(state.last, state.last) : Bytes()));
-  entry->logged_values = 0;
-  entry->state = state;
+  TRY(entry->set(cache, sequence, state, payload));
   dependency = std::max(dependency, entry->logged_at);
   return {};
+}
+
+Result<> Sequences::move(PageCache& cache, TreeId sequence, const SequenceMove& choose,
+                         const RangePayload& payload) {
+  const auto entry = entry_of(sequence);
+  const std::lock_guard lock(entry->mutex);
+  Lsn logged_at;
+  const std::optional<std::int64_t> given =
+      choose(entry->state ? entry->state : TRY(read_logged(cache, sequence, logged_at)));
+  return given ? entry->set(cache, sequence, {*given, true}, payload) : Result<>();
+}
+
+Result<> move_sequence(Database& database, TreeId sequence, const SequenceMove& choose,
+                       const RangePayload& payload) {
+  Primary* const primary = database.parts().primary.load();
+  CHECK(primary != nullptr);
+  return primary->sequences.move(database.cache(), sequence, choose, payload);
 }
 
 Result<std::optional<SequenceState>> Sequences::read(PageCache& cache, TreeId sequence, Lsn& dependency) {

@@ -11,6 +11,13 @@
 
 namespace tideline::txn {
 
+// From a sequence's state, which is empty before its first use: the value to count as given. Empty leaves it.
+using SequenceMove = std::function<std::optional<std::int64_t>(std::optional<SequenceState>)>;
+
+// On a primary. No session draws between the look and the move, and a full disk does not refuse it.
+[[nodiscard]] Result<> move_sequence(Database& database, TreeId sequence, const SequenceMove& choose,
+                                     const RangePayload& payload = {});
+
 // A sequence's tree holds one entry, without versions: a state that no value given out is past.
 // Each call raises `dependency` to the record that its answer relies on. Thread-safe.
 class Sequences {
@@ -22,6 +29,8 @@ class Sequences {
                                                          const RangePayload& payload, Lsn& dependency);
   [[nodiscard]] Result<> set(PageCache& cache, TreeId sequence, SequenceState state,
                              const RangePayload& payload, Lsn& dependency);
+  [[nodiscard]] Result<> move(PageCache& cache, TreeId sequence, const SequenceMove& choose,
+                              const RangePayload& payload);
   [[nodiscard]] Result<std::optional<SequenceState>> read(PageCache& cache, TreeId sequence, Lsn& dependency);
   void forget(TreeId sequence);
 
@@ -37,6 +46,8 @@ class Sequences {
     std::uint64_t payload_version = 0;   // Likewise.
     std::uint64_t logged_values = 0;     // Left in the range.
     Lsn logged_at;
+
+    Result<> set(PageCache& cache, TreeId sequence, SequenceState to, const RangePayload& payload);
   };
 
   std::shared_ptr<Entry> entry_of(TreeId sequence);

@@ -1,5 +1,7 @@
 """Large values stay in the log's files, which each node keeps and collects."""
 
+import os
+
 import psycopg
 import pytest
 from harness import STEADY, eventually, running_release
@@ -70,6 +72,21 @@ def test_a_resync_brings_back_the_values_of_deleted_files(new_shard):
     assert shard.run("compare", check=False).returncode != 0
     shard.run("resync", "n3")
     audit_everywhere(shard, 0)
+
+
+@pytest.mark.parametrize("harm", ["deleted while it is down", "cut short while it runs"])
+def test_status_shows_lost_files_before_a_value_is_read(new_shard, harm):
+    shard = new_shard().up(standbys=0, settings=[*SETTINGS, "page_check_interval=0s"])
+    shard.sql(CREATE)
+    await_kept_log(shard, "n1")
+    if harm.startswith("deleted"):
+        shard.run("cluster", "stop", "n1")
+        for file in (shard.dir / "n1/log").glob("*.kept"):
+            file.unlink()
+        shard.run("cluster", "start", "n1")
+    else:
+        os.truncate(min((shard.dir / "n1/log").glob("*.kept")), 4096)
+    eventually("status says so", lambda: "missing or cut short" in shard.run("status", check=False).stdout)
 
 
 def test_a_single_node_serves_again_once_its_files_are_put_back(new_shard):

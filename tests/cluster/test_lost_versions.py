@@ -80,7 +80,7 @@ def test_later_versions_of_an_interrupted_checkpoint_do_not_make_up_for_a_lost_o
     shard.run("cluster", "stop", "n1", check=False)
 
     # The last checkpoint has stored its versions, but the control file knows nothing of it.
-    for name in ("control", "control.twin"):
+    for name in ("control", "control.twin", "lock"):
         overwrite(folder / name, 0, (shard.dir / "earlier" / name).read_bytes())
     overwrite(file, place, old)
     pages = file.read_bytes()

@@ -2,34 +2,9 @@
 
 import shutil
 
-import psycopg
 import pytest
 from harness import STEADY, eventually
-
-TABLE = "CREATE TABLE docs (id int PRIMARY KEY, body text)"
-RIGHT = "SELECT count(*) FROM docs WHERE body = repeat(md5(id::text), 94)"
-
-
-def is_admitted(shard, statement):
-    try:
-        shard.sql(statement)
-    except psycopg.errors.DiskFull:
-        return False
-    return True
-
-
-def insist(shard, statement):
-    eventually("there is room", lambda: is_admitted(shard, statement))
-
-
-def adding(first, count):
-    ids = f"generate_series({first}, {first + count - 1})"
-    return f"INSERT INTO docs SELECT id, repeat(md5(id::text), 94) FROM {ids} id"
-
-
-def on_small_disk(mount, folder, node, megabytes):
-    disk = mount(folder / "disk", "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs")
-    return f"{node}.data_dir={disk}/data"
+from small_values import RIGHT, TABLE, adding, insist, on_small_disk
 
 
 def test_deleting_every_other_value_makes_room(mount, folder, new_shard):
@@ -53,6 +28,24 @@ def test_a_lost_disk_is_cloned_onto_an_equal_one(mount, folder, new_shard):
     shutil.rmtree(folder / "disk/data")
     shard.run("cluster", "start", "n3")
     shard.await_state("n3", "standby")
+    assert shard.sql(RIGHT, node="n3") == [(13_000,)]
+    shard.run("compare")
+
+
+def test_lost_files_are_resynced_onto_the_same_disk(mount, folder, new_shard):
+    settings = [STEADY, on_small_disk(mount, folder, "n3", 96), "redo_time=1s", "page_check_interval=0s"]
+    shard = new_shard().up(settings=settings)
+    shard.sql(TABLE)
+    for first in range(0, 13_000, 500):
+        insist(shard, adding(first, 500))
+    eventually("the values are kept", lambda: (shard.node("n3").get("kept_log_bytes") or 0) > 36 << 20)
+    shard.run("cluster", "stop", "n3")
+    for file in sorted((folder / "disk/data/log").glob("*.kept"))[:-1]:
+        file.unlink()
+    shard.run("cluster", "start", "n3")
+    shard.await_state("n3", "standby")
+    shard.run("resync", "n3")
+    assert shard.node("n3")["kept_log_bytes"] > 30 << 20
     assert shard.sql(RIGHT, node="n3") == [(13_000,)]
     shard.run("compare")
 

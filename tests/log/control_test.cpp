@@ -86,7 +86,7 @@ TEST(Control, GrowsWithItsHistory) {
   }
   overwrite(dir, 2 * kSecondSlot, "damage");
   must(remove_file(dir.path() / "control.twin"));
-  EXPECT_GE(must(Control::open(dir.path()))->state().history.entries().size(), kTimelines + 2);
+  EXPECT_GE(must(Control::peek(dir.path())).history.entries().size(), kTimelines + 2);
 }
 
 TEST(Control, ForgetsNothingIfEitherFileGoesBackInTime) {
@@ -99,6 +99,17 @@ TEST(Control, ForgetsNothingIfEitherFileGoesBackInTime) {
     EXPECT_TRUE(must(Control::peek(dir.path())) == kState);
     EXPECT_TRUE(must(Control::open(dir.path()))->state() == kState);
   }
+}
+
+TEST(Control, NoticesThatBothFilesWentBackInTime) {
+  const ScratchDir dir;
+  must(Control::open(dir.path()));
+  const Bytes older = must(read_file(dir.path() / "control"));
+  must(must(Control::open(dir.path()))->update([](ControlState& state) { state.ceiling = Lsn(100); }));
+  for (const char* name : {"control", "control.twin"}) must(replace_file(dir.path() / name, older));
+  EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kCorrupt));
+  EXPECT_EQ(must(Control::open(dir.path(), Control::IfDamaged::kAwaitResync))->state().condition,
+            Condition::kUnusable);
 }
 
 TEST(Control, RefusesAFileFromBeforeTheFolderWasEmptied) {

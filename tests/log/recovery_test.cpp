@@ -85,41 +85,33 @@ TEST(Recovery, DamageBelowWhatWasDurableIsNotATornTail) {
 
 constexpr Timeline kAlone{1, 11};
 
-Lsn begin_alone(const LogNode& node) {
-  const Lsn started = must(node.log->start_timeline(kAlone));
-  must(node.log->mark_flushes(kAlone));
-  return started;
-}
-
 // One record, and so one flush.
 Lsn commit(const LogNode& node, std::size_t bytes) {
   node.write(Bytes(bytes, 'p'), RecordKind::kCommit);
   return node.flush();
 }
 
-FlushMark mark_of(const LogNode& node) { return must(read_flush_mark(node.dir.path(), node.log->end())); }
-
-TEST(FlushMarks, ShowDamageInEveryFlushButTheLast) {
+TEST(FlushMarks, ShowDamageInEveryFlush) {
   // Several share a sector, and several cross into the next segment.
   constexpr std::array<std::size_t, 8> kSizes{10, 10, 200'000, 200'000, 200'000, 5000, 10, 10};
   for (std::size_t damaged = 0; damaged < kSizes.size(); ++damaged) {
     SCOPED_TRACE(damaged);
     LogNode node;
-    std::vector<Lsn> starts{begin_alone(node)};
+    std::vector<Lsn> starts{must(node.log->start_timeline(kAlone))};
     for (const std::size_t size : kSizes) starts.push_back(commit(node, size));
     crash_knowing(node, starts[0]);
     overwrite(node, starts[damaged].offset() + 12, "x");
     for (int opening = 0; opening < 2; ++opening) {
       node.reopen();
       EXPECT_EQ(node.log->end(), starts[damaged]);
-      EXPECT_EQ(mark_of(node), (FlushMark{kAlone, starts[kSizes.size() - 1]}));
+      EXPECT_EQ(node.log->once_flushed(), starts.back());
     }
   }
 }
 
 TEST(FlushMarks, ShowAMissingSegmentThatTheControlFileDoesNotCover) {
   LogNode node;
-  const Lsn started = begin_alone(node);
+  const Lsn started = must(node.log->start_timeline(kAlone));
   while (node.log->end() < Lsn(3 * kMiB)) commit(node, 200'000);
   crash_knowing(node, started);
   must(remove_file(segment_files(node).at(1)));
@@ -128,21 +120,32 @@ TEST(FlushMarks, ShowAMissingSegmentThatTheControlFileDoesNotCover) {
   EXPECT_EQ(segment_files(node), files);
 }
 
-TEST(FlushMarks, AreLeftOnlyWhileAskedForAndInThatTimeline) {
-  const LogNode node;
-  must(node.log->start_timeline(kAlone));
-  const Lsn unmarked = commit(node, 10);
-  EXPECT_EQ(mark_of(node), FlushMark());
+TEST(FlushMarks, DoNotCountPastAFork) {
+  LogNode node;
+  const Lsn started = must(node.log->start_timeline(kAlone));
+  commit(node, 10);
+  crash_knowing(node, started);
+  overwrite(node, started.offset() + 12, "x");
+  node.reopen();
+  must(node.log->adopt(node.log->history().branch({2, 22}, started)));
+  EXPECT_EQ(node.log->once_flushed(), started);
+  node.reopen();
+  EXPECT_EQ(node.log->once_flushed(), started);
+}
 
-  must(node.log->mark_flushes(kAlone));
-  EXPECT_EQ(node.control->state().log_reached, unmarked);
-  commit(node, 10);
-  node.log->stop_marking_flushes();
-  commit(node, 10);
-  must(node.log->mark_flushes(kAlone));
+TEST(FlushMarks, ReachAWitnessBeforeTheyCountAndOnlyInItsTimeline) {
+  std::vector<FlushMark> heard;
+  const LogNode node;
+  const Lsn started = must(node.log->start_timeline(kAlone));
+  must(node.log->set_witness([&](FlushMark mark) -> Result<> {
+    EXPECT_EQ(node.log->flushed().get(), started);
+    heard.push_back(mark);
+    return {};
+  }));
+  const Lsn paid = commit(node, 10);
   must(node.log->start_timeline({2, 22}));
   commit(node, 10);
-  EXPECT_EQ(mark_of(node), (FlushMark{kAlone, unmarked}));
+  EXPECT_EQ(heard, (std::vector<FlushMark>{{kAlone, started}, {kAlone, paid}}));
 }
 
 TEST(Recovery, RecordsHowFarTheLogReachedByItself) {

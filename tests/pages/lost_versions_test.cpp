@@ -434,6 +434,25 @@ TEST(VersionsWithoutRoom, FailACheckpointAndAreStoredByTheNext) {
   EXPECT_EQ(contents_of(*node.cache, 200), expected);
 }
 
+TEST(LostVersionsOfANode, AreNoticedAfterAStartOnAFullDisk) {
+  TestStorage node({.cache_bytes = 8 * kMiB, .redo_time = 24h});
+  node.lead();
+  must(start_page(*node.cache, PageId{3}, "paid"));
+  ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+  must(node.cache->checkpoint());
+  node.close();
+  node.open_log();
+  {
+    const ArmedFault full("pages.journal_least_space",
+                          []() -> Result<> { return fail(ErrorCode::kDiskFull, "full"); });
+    EXPECT_TRUE(fails_with(PageFiles::open(*node.control, 0), ErrorCode::kDiskFull));
+  }
+  for (const std::string& name : must(list_directory(node.control->data_dir()))) {
+    if (name.starts_with("position")) must(remove_file(node.control->data_dir() / name));
+  }
+  EXPECT_TRUE(fails_with(PageFiles::open(*node.control, 0), ErrorCode::kCorrupt));
+}
+
 TEST(LostVersionsOfANode, CountAsDamageWhenThePageIsNeeded) {
   TestStorage node({.cache_bytes = 8 * kMiB, .redo_time = 24h});
   node.lead();

@@ -77,7 +77,7 @@ TEST_F(ScatteredVersions, OutliveAnyFileOfTheJournalGoingBackInTime) {
 }
 
 TEST_F(ScatteredVersions, AreStoredOnAFullDisk) {
-  positions_->take_space(kPages);
+  must(positions_->take_space(kPages));
   const Path journal = dir_.path() / "position-changes.odd";
   const std::uint64_t had = must(examine(journal)).bytes;
   const ArmedFault full("pages.journal_grow",

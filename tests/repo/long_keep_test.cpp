@@ -117,6 +117,16 @@ TEST_F(LongKeep, TheLossOfItsMarkDoesNotReleaseIt) {
   EXPECT_THAT(expire_to(1), ElementsAre("c", "e"));
 }
 
+TEST_F(LongKeep, AMonthlyOneOutlivesTheLossOfItsMark) {
+  Keep keep(1);
+  keep.months = 84;
+  EXPECT_THAT(expire_to(keep), testing::Contains("a"));
+  must(remove_tree(shard.root() / "kept"));
+  EXPECT_THAT(expire_to(keep), testing::Contains("a"));
+  EXPECT_TRUE(shard.listed("a").outlives_log);
+  EXPECT_TRUE(shard.restores({.backup = "a"}, shard.listed("a").end));
+}
+
 TEST_F(LongKeep, ABrokenBackupIsRefused) {
   must(shard.repository->remove(keys_in(shard.root(), "backups/a/pages/").front(), {}));
   EXPECT_THAT(keep_backup(*shard.repository, "b", {}).error().message, HasSubstr("missing"));

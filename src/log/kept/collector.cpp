@@ -28,10 +28,10 @@ Duration census_time_for(std::uint64_t records) { return static_cast<std::int64_
 // Finds a position among many stretches with a short search, since a census does so for every record.
 class StretchFinder {
  public:
-  explicit StretchFinder(std::span<const Segments::Extent> stretches)
-      : stretches_(stretches),
-        base_(stretches.front().start),
-        shift_(std::bit_width(stretches.back().end.bytes_since(base_) / (8 * stretches.size()))) {
+  explicit StretchFinder(std::span<const Segments::Extent> stretches) : stretches_(stretches) {
+    if (stretches.empty()) return;
+    base_ = stretches.front().start;
+    shift_ = std::bit_width(stretches.back().end.bytes_since(base_) / (8 * stretches.size()));
     for (std::uint32_t index = 0; index < stretches.size(); ++index)
       before_.resize((stretches[index].start.bytes_since(base_) >> shift_) + 1, index);
     before_.push_back(stretches.size());
@@ -39,6 +39,7 @@ class StretchFinder {
 
   // How many of them start before `position`.
   [[nodiscard]] std::size_t count_before(Lsn position) const {
+    if (stretches_.empty()) return 0;
     const std::size_t bucket = std::min(position.bytes_since(base_) >> shift_, before_.size() - 2);
     const auto near = stretches_.first(before_[bucket + 1]).subspan(before_[bucket]);
     return before_[bucket] +
@@ -48,7 +49,7 @@ class StretchFinder {
  private:
   std::span<const Segments::Extent> stretches_;
   Lsn base_;
-  int shift_;
+  int shift_ = 0;
   std::vector<std::uint32_t> before_;
 };
 
@@ -77,16 +78,25 @@ bool Collector::is_due(Duration since_last) const {
          since_last >= std::max(kLeisurelyShare * census_time_, kLeisurelyPause);
 }
 
+std::vector<SharedRecordFile> Collector::find_lost_files() const {
+  std::vector<SharedRecordFile> files = files_.list_kept();
+  std::erase_if(files, [&](const SharedRecordFile& file) { return !files_.is_lost(*file); });
+  return files;
+}
+
 void Collector::run(const std::stop_token& stop) {
   std::string last_trouble;
   ++files_.uncounted_bytes();  // What an earlier run left.
   Instant closed = now();
   for (Instant last = now(); sleep_for(kTick, stop);) {
+    bool losses_changed = false;
     if (now() >= closed + kOpenTime) {
       files_.close_all();
       closed = now();
+      const std::vector<SharedRecordFile> lost = find_lost_files();
+      losses_changed = std::exchange(lost_files_, lost) != lost;
     }
-    if (!is_due(now() - last)) continue;
+    if (!losses_changed && !is_due(now() - last)) continue;
     const std::uint64_t uncounted = files_.uncounted_bytes().exchange(0);
     const Result<> done = collect(stop);
     last = now();
@@ -100,13 +110,19 @@ void Collector::run(const std::stop_token& stop) {
 }
 
 template <class Visit>
-Result<std::uint64_t> Collector::census(std::span<const Extent> stretches, const std::stop_token& stop,
-                                        Visit visit) {
+Result<Collector::Count> Collector::census(std::span<const Extent> stretches, const std::stop_token& stop,
+                                           Visit visit) {
   const StretchFinder finder(stretches);
-  std::uint64_t records = 0;
+  const std::vector<Extent> gaps = files_.gaps_before_log(Lsn::max());
+  const StretchFinder gap_finder(gaps);
+  Count all;
   const auto sort_in = [&](std::span<const Lsn> ends) {
-    records += ends.size();
+    all.records += ends.size();
     for (const Lsn end : ends) {
+      // A first segment may have been made since the gaps were listed.
+      if (const std::size_t count = gap_finder.count_before(end);
+          count > 0 && end <= gaps[count - 1].end && !files_.ending_at(end))
+        ++all.without_file;
       for (std::size_t count = finder.count_before(end);
            count > 0 && end < stretches[count - 1].end + kMostValueRecordBytes; --count)
         visit(count - 1, end);
@@ -115,22 +131,28 @@ Result<std::uint64_t> Collector::census(std::span<const Extent> stretches, const
   const Instant began = now();
   TRY(kept_.owner().list_needed(sort_in, stop));
   // The first one reads from the disk, and any may have lost its processor.
-  census_time_ = std::min<Duration>(now() - began, census_time_for(records));
-  return records;
+  census_time_ = std::min<Duration>(now() - began, census_time_for(all.records));
+  return all;
 }
 
 Result<> Collector::collect(const std::stop_token& stop) {
   // Listed first: a census is final only for files that had left the log when it began.
   const std::vector<SharedRecordFile> listed = files_.list_kept();
-  if (listed.empty()) return {};
   std::vector<Extent> stretches;
   stretches.reserve(listed.size());
   for (const SharedRecordFile& file : listed) stretches.push_back({file->start, file->end});
   std::vector<RecordSample> samples(listed.size());
   // Those that are still in the log count too, since they would otherwise take a page each.
-  FileUse all{.records =
-                  TRY(census(stretches, stop, [&](std::size_t index, Lsn end) { samples[index].add(end); }))};
-  files_.note_count(all.records);
+  const Count counted =
+      TRY(census(stretches, stop, [&](std::size_t index, Lsn end) { samples[index].add(end); }));
+  std::uint64_t lost = counted.without_file;
+  for (std::size_t index = 0; !lost_files_.empty() && index < listed.size(); ++index) {
+    if (files_.is_lost(*listed[index])) lost += samples[index].count();
+  }
+  files_.note_count(counted.records, lost);
+  if (lost > 0) ++files_.uncounted_bytes();  // To notice when they are back.
+  if (listed.empty()) return {};
+  FileUse all{.records = counted.records};
   TRY(fault_point("log.kept.counted"));
 
   std::vector<SharedRecordFile> needed;

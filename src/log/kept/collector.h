@@ -19,6 +19,10 @@ class Collector {
     Extent stretch;
     Instant until;
   };
+  struct Count {
+    std::uint64_t records = 0;
+    std::uint64_t without_file = 0;
+  };
   struct Written {
     std::uint64_t bytes = 0;
     std::optional<Lsn> unreadable;  // The record at which the pack was given up.
@@ -26,11 +30,11 @@ class Collector {
 
   void run(const std::stop_token& stop);
   [[nodiscard]] bool is_due(Duration since_last) const;
+  [[nodiscard]] std::vector<SharedRecordFile> find_lost_files() const;
   Result<> collect(const std::stop_token& stop);
-  // Calls `visit` for each needed record and each of these ordered stretches that it may touch. Gives how
-  // many records there are.
+  // Calls `visit` for each needed record and each of these ordered stretches that it may touch.
   template <class Visit>
-  Result<std::uint64_t> census(std::span<const Extent> stretches, const std::stop_token& stop, Visit visit);
+  Result<Count> census(std::span<const Extent> stretches, const std::stop_token& stop, Visit visit);
   Result<std::vector<FileUse>> weigh(std::span<const SharedRecordFile> files,
                                      std::span<const RecordSample> samples, bool is_short);
   Result<> pack_each(std::span<const Extent> chosen, bool hurried, const std::stop_token& stop);
@@ -48,6 +52,7 @@ class Collector {
   Duration census_time_;
   KeptPace pace_{2 * options_.largest_segment_bytes};
   RecordSizes sizes_;
+  std::vector<SharedRecordFile> lost_files_;
   Mutex mutex_;
   std::vector<Spared> spared_ GUARDED_BY(mutex_);
   Task thread_;

@@ -246,10 +246,20 @@ std::vector<SharedRecordFile> KeptFiles::list_kept() const {
   return values_of(kept_);
 }
 
-Segments::Extent KeptFiles::gap_before_log(Lsn log_start) const {
+std::vector<Segments::Extent> KeptFiles::gaps_before_log(Lsn log_start) const {
   const MutexLock lock(mutex_);
-  return {kept_.empty() ? Lsn() : kept_.rbegin()->second->end,
-          std::min(block_start(log_start), segments_.empty() ? Lsn::max() : segments_.begin()->first)};
+  std::vector<Segments::Extent> gaps;
+  Lsn covered;
+  for (const auto& [start, file] : kept_) gaps.push_back({std::exchange(covered, file->end), start});
+  gaps.push_back(
+      {covered, std::min(block_start(log_start), segments_.empty() ? Lsn::max() : segments_.begin()->first)});
+  std::erase_if(gaps, [](Segments::Extent gap) { return gap.size() == 0; });
+  return gaps;
+}
+
+bool KeptFiles::is_lost(const RecordFile& file) const {
+  const auto found = examine(folder_ / file.name());
+  return found ? found->bytes < file.bytes : found.error().code == ErrorCode::kNotFound;
 }
 
 Result<> KeptFiles::install(const RecordFile& pack, const Path& written, Bin& bin) {
@@ -282,7 +292,7 @@ Result<> KeptFiles::give_up(const SharedRecordFile& file, Bin& bin) {
 
 KeptStatistics KeptFiles::statistics() const {
   const MutexLock lock(mutex_);
-  return {bytes_, kept_.size(), needed_records_, moved_bytes_};
+  return {bytes_, kept_.size(), needed_records_, moved_bytes_, lost_records_};
 }
 
 }  // namespace tideline

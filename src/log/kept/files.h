@@ -69,15 +69,20 @@ class KeptFiles {
   // For the collector.
 
   [[nodiscard]] std::vector<SharedRecordFile> list_kept() const;  // In order.
-  // From the last kept file to the first segment. No segment will ever be kept there.
-  [[nodiscard]] Segments::Extent gap_before_log(Lsn log_start) const;
+  // Where no file is, before the first segment. No segment will ever be kept there.
+  [[nodiscard]] std::vector<Segments::Extent> gaps_before_log(Lsn log_start) const;
+  // Whether it is missing or cut short. Nothing may give it up meanwhile.
+  [[nodiscard]] bool is_lost(const RecordFile& file) const;
   [[nodiscard]] std::uint64_t next_pack_number() { return ++last_pack_; }
   // The synced file at `written` takes the place of the files within its positions.
   [[nodiscard]] Result<> install(const RecordFile& pack, const Path& written, Bin& bin);
   [[nodiscard]] Result<> give_up(const SharedRecordFile& file, Bin& bin);
   // Bytes that may have become garbage since the last call.
   [[nodiscard]] std::atomic<std::uint64_t>& uncounted_bytes() { return uncounted_bytes_; }
-  void note_count(std::uint64_t needed_records) { needed_records_ = needed_records; }
+  void note_count(std::uint64_t needed_records, std::uint64_t lost_records) {
+    needed_records_ = needed_records;
+    lost_records_ = lost_records;
+  }
 
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
   [[nodiscard]] KeptStatistics statistics() const;
@@ -111,6 +116,7 @@ class KeptFiles {
   std::atomic<std::uint64_t> bytes_ = 0;
   std::atomic<std::uint64_t> uncounted_bytes_ = 0;
   std::atomic<std::uint64_t> needed_records_ = 0;
+  std::atomic<std::uint64_t> lost_records_ = 0;
   std::atomic<std::uint64_t> moved_bytes_ = 0;
 
   Mutex moving_mutex_;   // Held from a file's renaming until memory knows of it.

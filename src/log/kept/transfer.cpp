@@ -109,21 +109,27 @@ Result<> fetch_kept(Control& control, const AskAboutKept& ask,
   const std::size_t pack_records =
       std::clamp(TRY(disk_space(files.folder())).total_bytes / 64, 256 * kKiB, 64 * kMiB) /
       kMostValueRecordBytes;
-  const Segments::Extent gap = files.gap_before_log(state.log_start);
-  for (Lsn asked = gap.start, packed = gap.start; asked < gap.end;) {
+  const std::vector<Segments::Extent> gaps = files.gaps_before_log(state.log_start);
+  if (gaps.empty()) return {};
+  const Lsn until = gaps.back().end;
+  for (Lsn asked = gaps.front().start, packed; asked < until;) {
     const std::vector<Lsn> ends =
-        ends_in(TRY(ask(with_ends(Bytes(bytes_of(Wanted::kEnds)), std::array{asked, gap.end}))));
+        ends_in(TRY(ask(with_ends(Bytes(bytes_of(Wanted::kEnds)), std::array{asked, until}))));
     if (ends.empty()) break;
-    if (ends.front() <= asked || ends.back() > gap.end ||
+    if (ends.front() <= asked || ends.back() > until ||
         std::ranges::adjacent_find(ends, std::greater_equal()) != ends.end())
       return fail(ErrorCode::kUnavailable, "the source's list of kept records is malformed");
-    for (std::size_t first = 0; first < ends.size(); first += pack_records) {
-      std::vector<Bytes> answers;
-      const auto some = std::span(ends).subspan(first, std::min(pack_records, ends.size() - first));
-      const std::vector<Record> records = TRY(fetch_records(some, state.history, ask, answers));
-      if (records.empty()) continue;
-      TRY(adopt(records));
-      TRY(add_pack(files, std::exchange(packed, records.back().end), records));
+    for (const Segments::Extent gap : gaps) {
+      const std::span within(std::ranges::upper_bound(ends, gap.start),
+                             std::ranges::upper_bound(ends, gap.end));
+      for (std::size_t first = 0; first < within.size(); first += pack_records) {
+        std::vector<Bytes> answers;
+        const auto some = within.subspan(first, std::min(pack_records, within.size() - first));
+        const std::vector<Record> records = TRY(fetch_records(some, state.history, ask, answers));
+        if (records.empty()) continue;
+        TRY(adopt(records));
+        TRY(add_pack(files, std::max(gap.start, std::exchange(packed, records.back().end)), records));
+      }
     }
     asked = ends.back();
   }

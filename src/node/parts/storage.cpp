@@ -141,6 +141,7 @@ void Storage::describe_locked(NodeReport& report) {
     const ControlState state = control_->state();
     report.ceiling = std::max({state.ceiling, state.redo, state.consistency_point});  // As in needs_rewind().
     report.owed = std::max(state.consistency_point, heard_saved_.load());
+    if (log->once_flushed() > report.end) report.owed = std::max(report.owed, log->once_flushed());
     report.start = log->start();
     report.short_of_room = log->disk_room().for_writes <= report.end;
     report.replayed = state.redo;

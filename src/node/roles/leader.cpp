@@ -111,7 +111,10 @@ Result<> Leader::run(const std::string& why, Order* order) {
   std::optional<OnStop<std::function<void()>>> interrupt;
   interrupt.emplace(turn_.stop, [&instance] { instance.interrupt(); });
   instance.database().set_standby_horizon(Lsn());
-  const Result<> promoted = instance.promote(*sender_, *links_.records.known());
+  Result<> promoted = instance.promote(*sender_, *links_.records.known());
+  const std::uint64_t loss = recorded.last_loss() > recorded.last_rollback() ? recorded.last_loss() : 0;
+  if (promoted)
+    promoted = sql::leap_past_lost_numbers(instance.database(), loss, loss > victory_.claim.timeline.number);
   interrupt.reset();
   // A damaged node must not campaign again.
   if (!promoted && !mending_.mend_before_retry(instance.cache(), turn_.stop)) TRY(service_.check_instance());

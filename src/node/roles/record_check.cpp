@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "log/flush_mark.h"
 #include "node/config/settings.h"
 #include "node/roles/archived_log.h"
 #include "node/roles/campaign.h"
@@ -50,13 +49,25 @@ Result<> require_no_stray_copy(Links& links, const ShardRecord& record) {
       links.config.name);
 }
 
-// What a primary saved on one disk, only its machine's memory and that disk may know of.
-Result<> require_all_saved_alone(Standing& standing, const Links& links, const ShardRecord& record,
+// For a machine that has no mark of the recorded timeline.
+Result<> require_no_move_after_crash(Links& links, const ShardRecord& record) {
+  if (record.stopped_at || record.lossy_timeline > record.timeline.number ||
+      record.last_rollback() >= record.timeline.number ||
+      links.repo.tally_keeper().home().state() != Home::State::kMoved)
+    return {};
+  return fail(ErrorCode::kUnavailable,
+              "{0} did not stop cleanly, and last ran on another machine, so this folder may be an older "
+              "copy. Start {0} there; if that is "
+              "lost for good, or this is its newest folder, run `tideline failover --accept-data-loss`",
+              links.config.name);
+}
+
+// What a primary saved on one disk, only its machine may know of.
+Result<> require_all_saved_alone(Standing& standing, Links& links, const ShardRecord& record,
                                  Reports probed) {
   if (record.primary != links.config.name || (record.members.size() > 1 && !record.growing)) return {};
-  const FlushMark on_disk = TRY(read_flush_mark(links.config.data_dir, standing.report().end));
-  const LogTip saved =
-      std::max(TRY(SavedMark::open(record, links.config)).read(), {on_disk.timeline, on_disk.durable});
+  const LogTip saved = TRY(SavedMark::read(record, links.config));
+  if (saved.timeline < record.timeline) TRY(require_no_move_after_crash(links, record));
   if (std::max(record.lossy_timeline, record.restored_timeline) > saved.timeline.number) return {};
   const NodeReport own = standing.report();  // After the marks, which a running primary still raises.
   if (std::max(tip_of(record, own), tip_of(record, best_log(record, probed, {}))) >= saved) return {};

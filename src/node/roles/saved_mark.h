@@ -1,29 +1,34 @@
-// How far a primary that saves on one disk has acknowledged writes, kept in its machine's memory. After a
-// crash, nothing else may show that a folder is an older copy, or that damage has cut its log short. A reboot
-// loses it; log/flush_mark.h has what is left then.
+// How far a primary that saves on one disk has acknowledged writes, kept by its machine outside the data
+// folder. After a crash, nothing else may show that a folder is an older copy. A file outlasts a reboot, and
+// a copy in memory outlasts a disk that goes back with the folder, or a container's own files.
 #pragma once
 
+#include "log/flush_mark.h"
 #include "node/config/config.h"
 #include "runtime/run_file.h"
 #include "shard/record.h"
 
 namespace tideline {
 
-// Only the primary changes it, from one thread at a time. Copies share the mark.
+// Only the primary changes it. Copies share the mark.
 class SavedMark {
  public:
-  static Result<SavedMark> open(const ShardRecord& record, const Config& config);
+  // Zero if this machine knows of nothing that was saved alone.
+  static Result<LogTip> read(const ShardRecord& record, const Config& config);
+  static Result<SavedMark> begin(const ShardRecord& record, const Config& config, Timeline timeline);
   static void remove(const ShardRecord& record, const Config& config);
 
-  // Zero if nothing was saved alone since the machine started.
-  [[nodiscard]] LogTip read() const;
-  void begin(Timeline timeline) const;
+  // In the file, durably.
+  [[nodiscard]] Result<> store(FlushMark flushed) const;
+  // In memory.
   void raise(Lsn saved) const;
 
  private:
-  explicit SavedMark(std::shared_ptr<RunFile> file) : file_(std::move(file)) {}
+  SavedMark(std::shared_ptr<RunFile> words, File file)
+      : words_(std::move(words)), file_(std::make_shared<File>(std::move(file))) {}
 
-  std::shared_ptr<RunFile> file_;
+  std::shared_ptr<RunFile> words_;
+  std::shared_ptr<File> file_;
 };
 
 }  // namespace tideline

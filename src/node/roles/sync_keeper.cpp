@@ -160,22 +160,21 @@ void SyncKeeper::count() {
   lacks_mark_ = false;
   if (set_.recorded().empty() || !mark_) return;
   mark_.reset();  // A standby has all that it stood for.
+  (void)storage_.log().set_witness(nullptr);
   SavedMark::remove(record, config_);
-  storage_.log().stop_marking_flushes();
 }
 
 void SyncKeeper::save_alone() {
   if (!mark_) {
-    const Result<> marking = storage_.log().mark_flushes(timeline_);
-    Result<SavedMark> opened =
-        marking ? SavedMark::open(*links_.records.known(), config_) : fail(marking.error());
-    lacks_mark_ = !opened;
-    if (!opened) {
+    Result<SavedMark> begun = SavedMark::begin(*links_.records.known(), config_, timeline_);
+    const Result<> marking =
+        begun ? storage_.log().set_witness(std::bind_front(&SavedMark::store, *begun)) : fail(begun.error());
+    lacks_mark_ = !marking;
+    if (!marking) {
       sender_.count({});
-      return hold_off(opened.error());
+      return hold_off(marking.error());
     }
-    mark_ = *std::move(opened);
-    mark_->begin(timeline_);
+    mark_ = *std::move(begun);
   }
   sender_.count_only_self(std::bind_front(&SavedMark::raise, *mark_));
 }

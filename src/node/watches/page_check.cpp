@@ -65,6 +65,11 @@ PageCheck::PageCheck(Storage& storage, Standing& standing, Links& links, Service
 void PageCheck::describe(NodeStatus& status) const {
   const std::scoped_lock lock(mutex_);
   status.pages_checked = checked_;
+  if (status.kept_log.lost_records > 0) {
+    status.page_trouble =
+        fmt::format("{} pages of large values are in files `log/*.kept` that are missing or cut short",
+                    status.kept_log.lost_records);
+  }
   if (!findings_.empty()) status.page_trouble = findings_.begin()->second;
 }
 

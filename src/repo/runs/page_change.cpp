@@ -51,6 +51,7 @@ class ListBuilder {
     for (const Edit& edit : edits_) {
       // A malformed one shows in the page's checksum.
       for_each_run(edit, [&](std::size_t offset, ByteView bytes) {
+        if (bytes.empty()) return;
         store_raw(body_.data() + offset, bytes);
         written_.push_back(offset << 16 | (offset + bytes.size()));
       });

@@ -25,6 +25,7 @@ World& World::begin(std::uint64_t seed) {
 Machine& World::add_machine(std::string name, std::string host) {
   Machine& machine = machines_.emplace_back(std::move(name), std::move(host));
   machine.mounts[machine.name].disk = std::make_shared<Disk>();
+  machine.mounts["marks"].disk = std::make_shared<Disk>();  // See mark_folder().
   return machine;
 }
 
@@ -37,6 +38,7 @@ void World::cut_power(Machine& machine, Time until) {
   machine.off_until = until;
   machine.run_files.clear();
   machine.mounts.at(machine.name).disk->volume.lose_power(dice);
+  machine.mounts.at("marks").disk->volume.lose_power(dice);
   // The newest comes last, and may be the caller's.
   for (Process& process : processes_) {
     if (process.machine == &machine && process.alive) scheduler.end(process, true);

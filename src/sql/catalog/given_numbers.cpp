@@ -16,6 +16,11 @@ enum class NamedBy : std::uint8_t { kSequence = 1, kColumn = 2 };
 
 using Span = GivenNumbers::Span;
 
+constexpr TreeId kLastLeapSequence = txn::catalog_tree(6);  // Holds the loss that sequences last leapt for.
+constexpr std::int64_t kLeapSteps = 10'000'000;             // Four minutes at 40,000 a second.
+constexpr std::int64_t kLeapStepsOfIds = 100'000;
+constexpr std::int64_t kLeapsThatFit = 100;  // In what a sequence has left.
+
 constexpr Span kNoNumbers{.lowest = INT64_MAX, .highest = INT64_MIN};
 
 bool is_empty(const Span& span) { return span.lowest > span.highest; }
@@ -66,12 +71,34 @@ std::optional<std::int64_t> step_to_pass(const Span& span, txn::SequenceState st
   return step >= rules.min && step <= rules.max ? static_cast<std::int64_t>(step) : goal;
 }
 
-void pass_span(txn::Transaction& transaction, const Catalog& catalog, const Sequence& sequence,
-               const Span& span) {
-  const txn::SequenceState state =
-      must(transaction.read_sequence(sequence.tree)).value_or(txn::SequenceState{sequence.rules.start});
-  if (const auto step = step_to_pass(span, state, sequence.rules))
-    must(transaction.set_sequence(sequence.tree, {*step, true}, range_payload(catalog, sequence)));
+std::optional<std::int64_t> leap_from(txn::SequenceState state, const txn::SequenceRules& rules,
+                                      std::int64_t most_steps) {
+  const __int128_t left =
+      (__int128_t{rules.increment > 0 ? rules.max : rules.min} - state.last) / rules.increment;
+  const __int128_t steps = std::min<__int128_t>(most_steps, left / kLeapsThatFit);
+  if (rules.cycle || steps <= 0) return std::nullopt;
+  return static_cast<std::int64_t>(state.last + steps * rules.increment);
+}
+
+template <class Choose>
+void move_on(txn::Database& database, const Catalog& catalog, const Sequence& sequence, Choose choose) {
+  const auto from_state = [&](std::optional<txn::SequenceState> state) {
+    return choose(state.value_or(txn::SequenceState{sequence.rules.start}));
+  };
+  Result<> moved = txn::move_sequence(database, sequence.tree, from_state, range_payload(catalog, sequence));
+  if (moved || moved.error().code != ErrorCode::kNotFound)
+    must(std::move(moved));  // Or a session has dropped it.
+}
+
+CatalogPtr newest_catalog(txn::Database& database) {
+  txn::Transaction transaction(database);
+  transaction.begin();
+  return CatalogCache().get(transaction, must(transaction.snapshot()));
+}
+
+std::unexpected<Error> not_moved(const SqlError& error) {
+  return fail(ErrorCode::kUnavailable, "moving sequences past the numbers that were given out: {}",
+              error.message);
 }
 
 }  // namespace
@@ -171,15 +198,19 @@ GivenNumbers::Spans GivenNumbers::with_latest(Spans spans) const {
   return spans;
 }
 
-Result<> GivenNumbers::pass(txn::Database& database) const try {
-  txn::Transaction transaction(database);
-  transaction.begin();
-  const CatalogPtr newest = CatalogCache().get(transaction, must(transaction.snapshot()));
+Result<> GivenNumbers::pass(txn::Database& database, Drawn drawn) const try {
+  const CatalogPtr newest = newest_catalog(database);
   const Catalog& catalog = *newest;
+  const auto pass_span = [&](const Sequence& sequence, const Span& span) {
+    if (sequence.rules.cycle && drawn == Drawn::kMaybeSince) return;
+    move_on(database, catalog, sequence,
+            [&](txn::SequenceState state) { return step_to_pass(span, state, sequence.rules); });
+  };
   // Spans go by ids, so no two histories may give one id to different sequences.
   for (const std::int64_t reached : must(unnamed_.reached_by(database.cache(), kOidSequence))) {
-    if (reached > must(transaction.read_sequence(kOidSequence)).value_or(txn::SequenceState()).last)
-      must(transaction.set_sequence(kOidSequence, {reached, true}));
+    must(txn::move_sequence(database, kOidSequence, [reached](std::optional<txn::SequenceState> state) {
+      return reached > state.value_or(txn::SequenceState()).last ? std::optional(reached) : std::nullopt;
+    }));
   }
   std::map<std::string, const Sequence*> by_name;
   for (const auto& [oid, sequence] : catalog.sequences) {
@@ -188,20 +219,43 @@ Result<> GivenNumbers::pass(txn::Database& database) const try {
     Span unnamed = kNoNumbers;
     for (const std::int64_t number : must(unnamed_.reached_by(database.cache(), sequence->tree)))
       widen(unnamed, {number, number, number});
-    if (!is_empty(unnamed)) pass_span(transaction, catalog, *sequence, unnamed);
+    if (!is_empty(unnamed)) pass_span(*sequence, unnamed);
   }
   Spans all = spans();
   all.merge(with_latest(by_owner_));
   for (const auto& [key, span] : all) {
     const auto& [name, oid] = key;
-    if (const Sequence* same = catalog.find_sequence(oid)) pass_span(transaction, catalog, *same, span);
+    if (const Sequence* same = catalog.find_sequence(oid)) pass_span(*same, span);
     if (const auto namesake = by_name.find(name); namesake != by_name.end() && namesake->second->oid != oid)
-      pass_span(transaction, catalog, *namesake->second, span);
+      pass_span(*namesake->second, span);
   }
   return {};
 } catch (const SqlError& error) {
-  return fail(ErrorCode::kUnavailable, "moving sequences past the numbers that were given out: {}",
-              error.message);
+  return not_moved(error);
+}
+
+Result<> leap_past_lost_numbers(txn::Database& database, std::uint64_t loss, bool is_new) try {
+  const auto number = static_cast<std::int64_t>(loss);
+  Lsn logged_at;
+  const auto noted = TRY(txn::Sequences::read_logged(database.cache(), kLastLeapSequence, logged_at));
+  if (noted && noted->last >= number) return {};
+  if (number > 0 && (noted || is_new)) {
+    const CatalogPtr catalog = newest_catalog(database);
+    for (const auto& [oid, sequence] : catalog->sequences) {
+      move_on(database, *catalog, *sequence, [&rules = sequence->rules](txn::SequenceState state) {
+        return leap_from(state, rules, kLeapSteps);
+      });
+    }
+    // The lost log may return, and names sequences by their ids.
+    TRY(txn::move_sequence(database, kOidSequence, [](std::optional<txn::SequenceState> state) {
+      return leap_from(state.value_or(txn::SequenceState{kFirstUserOid}), {.max = INT32_MAX},
+                       kLeapStepsOfIds);
+    }));
+  }
+  return txn::move_sequence(database, kLastLeapSequence,
+                            [number](std::optional<txn::SequenceState>) { return number; });
+} catch (const SqlError& error) {
+  return not_moved(error);
 }
 
 Bytes GivenNumbers::encode() const {

@@ -33,9 +33,10 @@ class GivenNumbers {
   [[nodiscard]] Spans spans() const { return with_latest(spans_); }
 
   // Moves each sequence past the numbers that were given under its id, its name or its column's name. One
-  // that has wrapped round goes on from the latest. Repeating this changes nothing. On a primary; it waits
-  // for no flush.
-  [[nodiscard]] Result<> pass(txn::Database& database) const;
+  // that has wrapped round goes on from the latest, unless sessions may have drawn from it since. Repeating
+  // this changes nothing. On a primary; it waits for no flush.
+  enum class Drawn : bool { kNothingSince, kMaybeSince };
+  [[nodiscard]] Result<> pass(txn::Database& database, Drawn drawn = Drawn::kNothingSince) const;
 
   [[nodiscard]] Bytes encode() const;
   [[nodiscard]] static Result<GivenNumbers> decode(ByteView bytes);
@@ -53,6 +54,11 @@ class GivenNumbers {
   std::map<Oid, Span> in_history_;  // Only of the one being read, since another may reuse an id.
   Lsn read_until_;
 };
+
+// On every start as primary, before a client is in. `loss` is the number of the newest timeline that gave up
+// log which nobody could read, or zero. Sequences leap once for each, by more than such log is likely to have
+// given. In a database that has no note of this yet, they do so only if the loss `is_new`.
+[[nodiscard]] Result<> leap_past_lost_numbers(txn::Database& database, std::uint64_t loss, bool is_new);
 
 // What a transaction drew after it changed the catalog. It may have given those sequences new trees, whose
 // ranges count for nothing at a target before its end. So it logs them again once it has ended.

@@ -16,7 +16,7 @@ bool writes_only(const Edit& edit, std::size_t before, std::size_t from) {
   bool only = true;
   return for_each_run(edit,
                       [&](std::size_t offset, ByteView bytes) {
-                        only = only && (offset + bytes.size() <= before || offset >= from);
+                        only = only && (bytes.empty() || offset + bytes.size() <= before || offset >= from);
                       }) &&
          only;
 }

@@ -1,11 +1,9 @@
-"""Open bugs of pages."""
-
-import contextlib
+"""A value that ends in its own CRC32C leaves its page's CRC32C as it was."""
 
 import psycopg
-from harness import eventually, position
+import pytest
+from harness import eventually, position, sql
 from imagined_archive import crc32c
-from known_issues import known_issue, shows_the_bug
 
 BLOCK = 4096
 
@@ -15,7 +13,6 @@ def sealed(amount):
     return body + crc32c(body).to_bytes(4, "little")
 
 
-@known_issue("after a restart, a stale block whose value ends in its own CRC32C passes for a torn write")
 def test_a_stale_block_is_refused_though_recovery_edits_its_page(new_shard):
     shard = new_shard().up(standbys=0, settings=["redo_time=2s"])
     pages = shard.dir / "n1/pages/000000.pages"
@@ -35,6 +32,7 @@ def test_a_stale_block_is_refused_though_recovery_edits_its_page(new_shard):
     shard.sql("UPDATE orders SET n = 1 WHERE id = 7")
     saved = shard.saved()
     eventually("that is in a patch", lambda: position(shard.node("n1").get("redo_lsn") or "0/0") >= saved)
+    conninfo = shard.conninfo()
     shard.kill("n1")
     shard.run("cluster", "stop", "n1")
     with pages.open("r+b") as file:
@@ -42,5 +40,5 @@ def test_a_stale_block_is_refused_though_recovery_edits_its_page(new_shard):
         file.write(old[block : block + BLOCK])
     shard.run("cluster", "start", "n1", check=False)
     eventually("it has started", lambda: shard.node("n1")["state"] in ("primary", "unusable"))
-    with shows_the_bug(), contextlib.suppress(psycopg.Error):
-        assert shard.sql("SELECT body FROM orders WHERE id = %s", (key,), node="n1") == [(sealed(5000),)]
+    with pytest.raises(psycopg.Error):
+        sql(conninfo, "SELECT body FROM orders WHERE id = %s", (key,))

@@ -1,0 +1,90 @@
+#include "node/roles/lost_numbers.h"
+
+#include "base/checksum.h"
+#include "base/logging.h"
+#include "log/data_folder.h"
+#include "log/each_record.h"
+#include "node/common/waiting.h"
+#include "node/roles/leader.h"
+#include "sql/catalog/given_numbers.h"
+
+namespace tideline {
+namespace {
+
+constexpr Format kFormat{"TLLOSNUM", 1};  // The numbers of each loss, sized.
+constexpr Duration kWaitForSaving = 30s;
+constexpr Duration kWaitForAnswer = 2 * kWaitForSaving;
+
+Result<Bytes> read_kept(const Path& path) {
+  const Result<Bytes> sealed = read_file(path);
+  if (!sealed) return sealed.error().code == ErrorCode::kNotFound ? Bytes() : sealed;
+  return Bytes(TRY(kFormat.open(*sealed)));
+}
+
+void warn_of_repeats(const Error& why) {
+  report_warning("sequences.not_moved", "sequences may give the numbers of this node's lost log again: {}",
+                 why.message);
+}
+
+}  // namespace
+
+Result<> keep_lost_numbers(Storage& storage, const ShardRecord& record, Lsn fork) {
+  if (!storage.has_log()) return {};
+  Log& log = storage.log();
+  const Lsn end = log.flushed().get();
+  const std::uint64_t timeline = log.history().timeline_until(end).number;
+  // A rollback has read its numbers from the archive.
+  if (fork >= end || record.last_loss() <= timeline || record.last_rollback() > timeline) return {};
+
+  const Retention::Hold hold = log.retention().hold_all("the numbers of lost log");
+  sql::GivenNumbers numbers;
+  const Result<> read = for_each_record(log, std::max(fork, hold.position()), end,
+                                        [&](const Record& each) { return numbers.add(each); });
+  if (!read && read.error().code != ErrorCode::kCorrupt) return read;
+  if (!read) warn_of_repeats(read.error());
+
+  const Path path = storage.control().data_dir() / data_folder::kLostNumbers;
+  Bytes kept = read_kept(path).value_or(Bytes());
+  const Bytes found = numbers.encode();
+  if (kept.ends_with(found)) return {};
+  Encoder(kept).put_sized(found);
+  const Result<> stored = replace_file(path, kFormat.seal(kept));
+  if (stored || stored.error().code != ErrorCode::kDiskFull) return stored;
+  warn_of_repeats(stored.error());  // A node that cannot rejoin cannot free its disk either.
+  return {};
+}
+
+bool hand_over_lost_numbers(Links& links, const Member& primary, const std::stop_token& stop) {
+  const Path path = links.config.data_dir / data_folder::kLostNumbers;
+  const Result<Bytes> kept = read_kept(path);
+  if (kept && kept->empty()) return true;
+  const Result<Bytes> passed =
+      kept ? links.peers->call(primary, Request::kPassLostNumbers, *kept, now() + kWaitForAnswer, stop)
+           : kept;
+  if (passed) {
+    report_info("sequences.moved", "sequences are past the numbers of this node's lost log");
+  } else if (passed.error().code == ErrorCode::kCorrupt || passed.error().code == ErrorCode::kUnsupported) {
+    warn_of_repeats(passed.error());
+  } else {
+    return false;
+  }
+  if (remove_file(path)) (void)sync_directory(links.config.data_dir);
+  return true;
+}
+
+Result<> pass_lost_numbers(Service& service, ByteView numbers, const std::stop_token& stop) {
+  const auto leader = service.leader.borrow();  // Its instance lasts as long.
+  if (!leader) return fail(ErrorCode::kUnavailable, "the shard has no primary");
+  // One that hands over or stops must log nothing more.
+  if (service.serving.borrow() && !service.clients->stats().open)
+    return fail(ErrorCode::kUnavailable, "the primary takes no writes");
+  txn::Database& database = service.instance()->database();
+  for (Decoder in(numbers); in.ok() && !in.finished();)
+    TRY(TRY(sql::GivenNumbers::decode(in.get_sized())).pass(database, sql::GivenNumbers::Drawn::kMaybeSince));
+  Log& log = database.cache().log();
+  if (log.saved().wait(log.end(), now() + kWaitForSaving, EitherStop(stop, leader.recalled()).token()))
+    return {};
+  return fail(ErrorCode::kTimeout, "no standby has saved the move of sequences yet");
+}
+
+}  // namespace tideline

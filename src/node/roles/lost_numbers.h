@@ -1,0 +1,18 @@
+// The numbers that sequences gave in log whose loss an operator has accepted. A node that returns with such
+// log keeps them in a file from before it cuts that, until a primary has moved its sequences past them.
+#pragma once
+
+#include "node/parts/service.h"
+
+namespace tideline {
+
+// Does nothing unless the log past `fork` was given up in that way.
+[[nodiscard]] Result<> keep_lost_numbers(Storage& storage, const ShardRecord& record, Lsn fork);
+
+// False if asking again may help.
+[[nodiscard]] bool hand_over_lost_numbers(Links& links, const Member& primary, const std::stop_token& stop);
+
+// The primary's part. It succeeds once the move is saved.
+[[nodiscard]] Result<> pass_lost_numbers(Service& service, ByteView numbers, const std::stop_token& stop);
+
+}  // namespace tideline

@@ -1,0 +1,29 @@
+// A second checksum of a page's body. Values that end in their own CRC32C all leave the same CRC32C behind,
+// so only this one shows that a page which failed its seal has really been mended.
+//
+// An edit carries it as the offsets of two empty runs, before its others. Older programs apply those as any
+// run. An edit of theirs has none, and one that clears its page needs none.
+#pragma once
+
+#include "pages/edit.h"
+
+namespace tideline {
+
+inline constexpr std::size_t kBodyCheckBytes = 6;
+inline constexpr unsigned kCheckBitsInRun = 12;
+
+[[nodiscard]] std::uint32_t compute_body_check(const char* page);
+// For a page that is being changed, whose header then keeps it in place of its seal.
+[[nodiscard]] std::uint32_t kept_body_check(char* page);
+void patch_checked_body(char* page, std::size_t offset, ByteView bytes);
+
+template <class Out>
+void put_body_check(Out& out, std::uint32_t check) {
+  for (const std::uint32_t part : {check, check >> kCheckBitsInRun})
+    put_run(out, static_cast<std::uint16_t>(part % (1U << kCheckBitsInRun)), {});
+}
+
+// True if the edit has none.
+[[nodiscard]] bool passes_body_check(const char* page, const Edit& edit);
+
+}  // namespace tideline

@@ -1,0 +1,99 @@
+"""The last writes before a crash are not archived yet. If they are gone, the shard must notice."""
+
+import shutil
+
+import pytest
+from harness import eventually, sql
+from unarchived_writes import TABLE, crash, repository_away, write_without_n3_and_crash
+
+PAY = "INSERT INTO payments (memo) VALUES ('the last payment') RETURNING id"
+PAID = "SELECT id FROM payments"
+
+
+@pytest.fixture
+def marks(folder, monkeypatch):
+    """On a disk that outlasts the power cut, and does not go back with the data."""
+    monkeypatch.setenv("TIDELINE_MARK_DIR", str(folder / "marks"))
+    return folder / "marks"
+
+
+def pay_and_lose_power(lone_node, run_dir):
+    conninfo = lone_node.conninfo()
+    with repository_away(lone_node):
+        paid = sql(conninfo, PAY)
+        crash(lone_node, "n1")
+    for file in run_dir.iterdir():
+        file.unlink()
+    return paid
+
+
+def damage_payment(data_folder):
+    [segment] = [file for file in data_folder.glob("log/*.log") if b"the last payment" in file.read_bytes()]
+    segment.write_bytes(segment.read_bytes().replace(b"the last payment", b"the lost payment"))
+
+
+def leads_after_a_start(lone_node, doubt):
+    lone_node.run("cluster", "start", "n1")
+    eventually("a decision", lambda: lone_node.status()["primary"] or doubt in lone_node.reason("n1"))
+    return lone_node.status()["primary"]
+
+
+def test_a_single_node_notices_damage_to_its_last_flush(lone_node, run_dir):
+    lone_node.sql(TABLE)
+    pay_and_lose_power(lone_node, run_dir)
+    damage_payment(lone_node.dir / "n1")
+    assert not leads_after_a_start(lone_node, "damaged")
+
+
+def test_a_single_node_notices_an_older_folder_after_a_reboot(marks, lone_node, run_dir):
+    lone_node.sql(TABLE)
+    lone_node.await_archive()
+    lone_node.snapshot("n1", "older")
+    paid = pay_and_lose_power(lone_node, run_dir)
+    (lone_node.dir / "n1").rename(lone_node.dir / "newest")
+    (lone_node.dir / "older").rename(lone_node.dir / "n1")
+    assert not leads_after_a_start(lone_node, "on this machine, but its log ends")
+
+    lone_node.run("cluster", "stop", "n1")
+    shutil.rmtree(lone_node.dir / "n1")
+    (lone_node.dir / "newest").rename(lone_node.dir / "n1")
+    assert leads_after_a_start(lone_node, "older copy")
+    assert lone_node.sql(PAID) == paid
+
+
+def test_a_crashed_single_node_does_not_lead_on_a_machine_that_never_saw_it(marks, lone_node, run_dir):
+    lone_node.sql(TABLE)
+    lone_node.await_archive()
+    lone_node.snapshot("n1", "older")
+    pay_and_lose_power(lone_node, run_dir)
+    for gone in (marks, lone_node.dir / "n1"):
+        gone.rename(gone.with_name("on-the-other-machine-" + gone.name))
+    (lone_node.dir / "older").rename(lone_node.dir / "n1")
+    assert not leads_after_a_start(lone_node, "another machine")
+    lone_node.run("failover", "--accept-data-loss")
+    assert lone_node.sql(PAID, node=lone_node.primary()) == []
+
+
+def test_a_damaged_mark_vouches_for_nothing(marks, lone_node, run_dir):
+    lone_node.sql(TABLE)
+    paid = pay_and_lose_power(lone_node, run_dir)
+    [mark] = marks.iterdir()
+    mark.write_bytes(b"garbage")
+    assert not leads_after_a_start(lone_node, "remove that file")
+    mark.unlink()
+    assert lone_node.sql(PAID, node=lone_node.primary()) == paid
+
+
+@pytest.mark.parametrize(("damaged", "away"), [("n2", "n1"), ("n1", "n2")])
+def test_a_failover_without_one_saver_is_refused_if_the_others_log_is_damaged(steady_shard, damaged, away):
+    shard = steady_shard
+    paid = write_without_n3_and_crash(shard, PAY)
+    damage_payment(shard.dir / damaged)
+    for name in (damaged, "n3"):
+        shard.run("cluster", "start", name, check=False)
+    eventually("it has read its log", lambda: shard.reason(damaged))
+    shard.await_state("n3", "catching_up")
+    assert shard.run("failover", "--without", away, check=False).returncode != 0
+    shard.run("cluster", "start", away)
+    shard.run("failover", "--to", away, check=False)  # It may have been elected already.
+    assert shard.sql(PAID, node=shard.primary()) == paid
