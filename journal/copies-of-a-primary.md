@@ -19,7 +19,9 @@ No node leads while its log ends before that mark, until `failover --accept-data
 | If it cannot be made | The node waits, and says why | Going on without it |
 | A durable mark | | A second sync for each flush, and on the same disk it would be copied with the folder |
 
-## A single node after a reboot: no fix exists
+## A single node after a reboot: no fix exists if all its disks go back
+
+0.6.0 closed the cases of [an older folder alone](bugs/single-node-led-on-an-older-folder.md) and of [a damaged last flush](bugs/damaged-last-flush-passed-for-torn.md).
 
 In run A the node saves up to position *p*, and the machine loses power. In run B the folder is copied at *p*, the node acknowledges one more commit, the machine loses power before that is archived, and the copy is put in the folder's place.
 Memory is empty in both. The folder has the same bytes, and if whole disks were copied, so has every disk. etcd and the repository hold the same, since neither is on the commit path.

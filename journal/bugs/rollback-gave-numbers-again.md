@@ -51,6 +51,8 @@ The reader does see that such a page gave numbers, and `rollback` says so.
 
 ## Where the log is gone
 
+0.6.0 has since built [both the leap and the move at a rewind](accepted-loss-repeated-numbers.md) that this section rejects.
+
 An accepted loss first fetches the best log within reach and all of the archive, so those numbers are simply kept (`test_an_accepted_loss_gives_no_archived_number_again`).
 
 For the rest no fix exists. Take two runs that are alike up to the end of the surviving log. In one, nothing follows. In the other, a client calls `setval` with any number, draws the next, and gets it once two disks have it.

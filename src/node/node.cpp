@@ -13,6 +13,7 @@
 #include "node/parts/standing.h"
 #include "node/parts/storage.h"
 #include "node/peers/last_release.h"
+#include "node/roles/fill_watch.h"
 #include "node/roles/handover.h"
 #include "node/roles/leader.h"
 #include "node/roles/manual_rewind.h"
@@ -65,6 +66,8 @@ class RunningNode final : public Node {
             [this](const std::stop_token&) { run_roles(storage_, standing_, links_, service_, repairs_); })),
         page_check_(storage_, standing_, links_, service_, [this] { (void)RunningNode::switchover(""); }),
         room_watch_(start_room_watch(storage_, standing_, links_, service_,
+                                     [this](const std::string& to) { return RunningNode::switchover(to); })),
+        fill_watch_(start_fill_watch(storage_, standing_, links_, repairs_,
                                      [this](const std::string& to) { return RunningNode::switchover(to); })) {
   }
   RunningNode(const RunningNode&) = delete;
@@ -420,6 +423,7 @@ class RunningNode final : public Node {
   Task role_thread_;
   PageCheck page_check_;
   Task room_watch_;
+  Task fill_watch_;
 };
 
 }  // namespace

@@ -13,22 +13,23 @@ enum class Request : MessageType {
   kReadLog = 4,      // A LogRequest; gives whole records.
   kTakeOver = 5,     // The Timeline to take over from, or nothing; gives nothing, once the node is primary.
   kStartBackup = 6,  // A repo::BackupRequest as JSON; gives nothing.
-  kBackupProgress = 7,  // A backup's id; gives a repo::BackupProgress as JSON.
-  kWhoAnswers = 8,      // A member's name; gives the Incarnation at its address.
-  kTryDisk = 9,         // A Resource and the Work for that disk; gives nothing if it was done in time.
-  kTryProcessor = 10,   // Gives try_processor().
-  kNotice = 11,         // See shard/notice.h; gives a NodeReport, once that notice is durable.
-  kRuleOutRivals = 12,  // Gives nothing, once the primary has done that anew.
-  kHelpBackup = 20,     // See repo::BackupRunner::help().
-  kConfirmSaved = 21,   // Gives Leader::confirmed_saved().
-  kHurryArchive = 22,   // Gives nothing, once all that is saved is archived, or after some seconds.
-  kStopWrites = 23,     // The name of a node that prepares a rollback; gives nothing. See write_stop.h.
-  kRoomToGoBack = 24,   // A rollback's fork; gives nothing if the disk has room to follow it.
-  kKeptRecords = 25,    // See answer_about_kept().
-  kTally = 30,          // Gives repo::Tally::known(), whether it may make a repository, and Home::state().
-  kSettings = 31,       // See SettingsKeeper::answer().
-  kOrigin = 40,         // Gives an Origin; see roles/shared_origin.h.
-  kSlots = 50,          // See changes::SlotService::answer().
+  kBackupProgress = 7,    // A backup's id; gives a repo::BackupProgress as JSON.
+  kWhoAnswers = 8,        // A member's name; gives the Incarnation at its address.
+  kTryDisk = 9,           // A Resource and the Work for that disk; gives nothing if it was done in time.
+  kTryProcessor = 10,     // Gives try_processor().
+  kNotice = 11,           // See shard/notice.h; gives a NodeReport, once that notice is durable.
+  kRuleOutRivals = 12,    // Gives nothing, once the primary has done that anew.
+  kHelpBackup = 20,       // See repo::BackupRunner::help().
+  kConfirmSaved = 21,     // Gives Leader::confirmed_saved().
+  kHurryArchive = 22,     // Gives nothing, once all that is saved is archived, or after some seconds.
+  kStopWrites = 23,       // The name of a node that prepares a rollback; gives nothing. See write_stop.h.
+  kRoomToGoBack = 24,     // A rollback's fork; gives nothing if the disk has room to follow it.
+  kKeptRecords = 25,      // See answer_about_kept().
+  kPassLostNumbers = 26,  // See roles/lost_numbers.h; gives nothing.
+  kTally = 30,            // Gives repo::Tally::known(), whether it may make a repository, and Home::state().
+  kSettings = 31,         // See SettingsKeeper::answer().
+  kOrigin = 40,           // Gives an Origin; see roles/shared_origin.h.
+  kSlots = 50,            // See changes::SlotService::answer().
 };
 
 struct Fence {

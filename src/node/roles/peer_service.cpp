@@ -5,6 +5,7 @@
 #include "node/roles/copies.h"
 #include "node/roles/identity.h"
 #include "node/roles/leader.h"
+#include "node/roles/lost_numbers.h"
 #include "node/roles/rollback.h"
 #include "node/roles/shared_origin.h"
 #include "node/watches/disk_trial.h"
@@ -94,6 +95,9 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
       return Bytes();
     case Request::kKeptRecords:
       return answer_about_kept(storage.control().kept(), message.payload, stop);
+    case Request::kPassLostNumbers:
+      TRY(pass_lost_numbers(service, message.payload, stop));
+      return Bytes();
     case Request::kTryDisk: {
       Decoder in(message.payload);
       const Path folder = folder_on(in.get<Resource>(), links.config.data_dir);
