@@ -21,7 +21,7 @@ takes it for the one lost disk, unless another log reaches that far. The write i
 
 **Tests.** `FlushMarks.*`, and those of damage in `tests/cluster/test_last_writes.py`.
 
-**Cost.** Each commit waits for a second sync of 4 KiB, on the primary and the standby at once.
+**Cost.** Each commit waits for a second sync of 4 KiB, on the primary and the standby at once. On a crowded machine, one client's median commit on three nodes took 1,637, 933 and 826 µs, against 729, 608 and 660 µs under 0.5.0. Peak load was not measured.
 A node that last ran 0.5.0 with standbys has no marks until its next flush.
 
 **What no mark shows.** In run A the power fails before a flush is written. In run B that flush is acknowledged, and the disk then takes back both the log and the header. The disks are equal. That is an older copy of

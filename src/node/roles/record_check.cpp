@@ -49,16 +49,17 @@ Result<> require_no_stray_copy(Links& links, const ShardRecord& record) {
       links.config.name);
 }
 
-// For a machine that has no mark of the recorded timeline.
+// Only the machine that it crashed on knows how far a single node had saved.
 Result<> require_no_move_after_crash(Links& links, const ShardRecord& record) {
   if (record.stopped_at || record.lossy_timeline > record.timeline.number ||
       record.last_rollback() >= record.timeline.number ||
-      links.repo.tally_keeper().home().state() != Home::State::kMoved)
+      links.repo.tally_keeper().home().state() != Home::State::kMoved ||
+      TRY(SavedMark::read(record, links.config)).timeline >= record.timeline)
     return {};
   return fail(ErrorCode::kUnavailable,
               "{0} did not stop cleanly, and last ran on another machine, so this folder may be an older "
-              "copy. Start {0} there; if that is "
-              "lost for good, or this is its newest folder, run `tideline failover --accept-data-loss`",
+              "copy. Start {0} there; if that is lost for good, or this is its newest folder, run `tideline "
+              "failover --accept-data-loss`",
               links.config.name);
 }
 
@@ -67,7 +68,6 @@ Result<> require_all_saved_alone(Standing& standing, Links& links, const ShardRe
                                  Reports probed) {
   if (record.primary != links.config.name || (record.members.size() > 1 && !record.growing)) return {};
   const LogTip saved = TRY(SavedMark::read(record, links.config));
-  if (saved.timeline < record.timeline) TRY(require_no_move_after_crash(links, record));
   if (std::max(record.lossy_timeline, record.restored_timeline) > saved.timeline.number) return {};
   const NodeReport own = standing.report();  // After the marks, which a running primary still raises.
   if (std::max(tip_of(record, own), tip_of(record, best_log(record, probed, {}))) >= saved) return {};
@@ -84,10 +84,8 @@ bool was_given_up(const ArchivedLog& archive, const ShardRecord& record) {
   return record.lossy_timeline > std::max(record.timeline.number, archive.history.newest().number);
 }
 
-}  // namespace
-
-Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record, Reports probed,
-                                 const std::stop_token& stop, const Names& lost) {
+Result<> check_witnesses(Standing& standing, Links& links, const ShardRecord& record, Reports probed,
+                         const std::stop_token& stop, const Names& lost) {
   TRY(check_against_members(record, probed));
   if (!still_needed(record, probed, lost).empty()) return {};  // The record claims nothing of these logs.
   // `recover-etcd` has heard everyone, and an operator has given up the rest.
@@ -134,6 +132,14 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
       "time. Bring back {}, and run `tideline recover-etcd`; if they are lost for good, run `tideline "
       "failover --accept-data-loss`",
       archive.end, fmt::join(unheard, " and "));
+}
+
+}  // namespace
+
+Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record, Reports probed,
+                                 const std::stop_token& stop, const Names& lost) {
+  TRY(check_witnesses(standing, links, record, probed, stop, lost));
+  return record.members.size() == 1 ? require_no_move_after_crash(links, record) : Result<>();
 }
 
 }  // namespace tideline
