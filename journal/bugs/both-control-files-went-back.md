@@ -6,6 +6,8 @@
 
 **Fix.** After each update, the file `lock` takes its number. Control files with a lower one count as damaged, so the node is `unusable` until a resync. The number is written last, so no crash raises a false alarm.
 
+**A wrong first try** failed to open such a folder, which also stopped `restore --reuse` from mending it. An existing test caught that.
+
 **Test.** `Control.NoticesThatBothFilesWentBackInTime`.
 
 **Cost.** A third sync in each update of the control state.

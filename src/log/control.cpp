@@ -247,12 +247,16 @@ struct FolderLock {
     return written.error().code == ErrorCode::kDiskFull ? Result<>() : written;
   }
 
-  [[nodiscard]] Result<> require_no_later_update(std::uint64_t sequence) const {
+  // As with a damaged state, the log then stays closed.
+  void disown_if_outdated(Slot& slot) const {
     const Bytes sealed = read_file(file.path()).value_or(Bytes());
     const auto noted = Decoder(kCountFormat.open(sealed).value_or(ByteView())).get<std::uint64_t>();
-    if (noted <= sequence || noted >> kCountBits != sequence >> kCountBits) return {};
-    return fail(ErrorCode::kCorrupt, "both control files of {} are older than its other files",
-                file.path().parent_path().string());
+    if (noted <= slot.sequence || noted >> kCountBits != slot.sequence >> kCountBits) return;
+    slot.sequence = noted;
+    slot.state.condition = Condition::kUnusable;
+    slot.state.unusable_because = "both its control files are older than its other files";
+    slot.state.log_reached = Lsn::max();
+    slot.state.resync_mark.reset();
   }
 };
 
@@ -320,7 +324,7 @@ Result<std::unique_ptr<Control>> open_locked(const Path& data_dir, FolderLock& l
   Newest newest = TRY(read_newest(file));
   Copy own{std::move(file), newest.other_index};
   std::optional<Copy> twin = TRY(open_twin(data_dir, newest.slot));
-  TRY(lock.require_no_later_update(newest.slot.sequence));
+  lock.disown_if_outdated(newest.slot);
   const Bytes sealed = encode(newest.slot);
   TRY(make_room(own.file, sealed));
   if (twin) TRY(make_room(twin->file, sealed));

@@ -29,3 +29,14 @@ def test_sequences_leap_once_past_log_that_is_gone(steady_shard):
     crash(shard, "n3")
     shard.run("cluster", "start", "n3")
     assert shard.sql(NEXT, node=shard.primary()) == [(after + 1024,)]
+
+
+def test_a_sequence_passes_the_numbers_of_lost_log_that_has_returned(steady_shard):
+    shard = steady_shard
+    beyond_a_leap = "SELECT nextval('payments_id_seq') FROM setval('payments_id_seq', 5000000000)"
+    given = write_without_n3_and_crash(shard, beyond_a_leap)
+    accept_the_loss(shard)
+    shard.run("cluster", "start", "n1")
+    shard.await_state("n1", "standby")
+    assert shard.sql(NEXT, node=shard.primary()) > given
+    assert not (shard.dir / "n1/lost-numbers").exists()

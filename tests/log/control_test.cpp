@@ -107,9 +107,8 @@ TEST(Control, NoticesThatBothFilesWentBackInTime) {
   const Bytes older = must(read_file(dir.path() / "control"));
   must(must(Control::open(dir.path()))->update([](ControlState& state) { state.ceiling = Lsn(100); }));
   for (const char* name : {"control", "control.twin"}) must(replace_file(dir.path() / name, older));
-  EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kCorrupt));
-  EXPECT_EQ(must(Control::open(dir.path(), Control::IfDamaged::kAwaitResync))->state().condition,
-            Condition::kUnusable);
+  for (int start = 0; start < 2; ++start)
+    EXPECT_EQ(must(Control::open(dir.path()))->state().condition, Condition::kUnusable);
 }
 
 TEST(Control, RefusesAFileFromBeforeTheFolderWasEmptied) {

@@ -7,6 +7,7 @@
 #include "node/parts/missing_volume.h"
 #include "node/peers/standbys.h"
 #include "node/roles/copies.h"
+#include "node/roles/lost_numbers.h"
 #include "node/roles/page_sources.h"
 #include "node/roles/resync_room.h"
 #include "node/roles/shared_origin.h"
@@ -77,6 +78,7 @@ class Follower {
       TRY(connect());
       if (TRY(share_origin())) continue;
       const RepairPlan plan = TRY(choose());
+      TRY(while_preparing([&] { return keep_lost_numbers(storage_, *links_.records.known(), plan.fork); }));
       storage_.make_room(
           std::min({plan.fork, primary_.needed_by_others, primary_.archived.value_or(Lsn::max())}));
       if (plan.pages == PagesToCopy::kNone) return while_preparing([this] { return cut(); });
@@ -521,6 +523,9 @@ class Follower {
     Instance& instance = *service_.instance();
     const Watermark& replayed = instance.replayer().replayed();
     const PrimaryGreeting& primary = receiver_->greeting();
+    for (Backoff pause(5ms, kDamageCheckGap); !hand_over_lost_numbers(links_, leader_, stop);) {
+      if (instance.failure() || !sleep_for(pause.next(), stop)) return {};
+    }
     // Until the primary has noticed this stream, it may clean up what a first query here would need.
     sleep_for(kNoticeTime, stop);
     const Lsn least =
