@@ -345,7 +345,10 @@ void Settings::assign(std::size_t index, Choice value, bool local) {
   std::pair undone(index, values);
   memory_.add(bytes_to_assign(value, undone));
   undo_.push_back(std::move(undone));
-  if (!local) values.after_commit = value;
+  if (!local) {
+    values.after_commit = value;
+    ++values.plain_sets;
+  }
   values.current = std::move(value);
 }
 
@@ -415,8 +418,7 @@ void Settings::end_override(std::size_t first_mark, std::size_t last_mark) {
   if (undo_.size() == last_mark) return undo(first_mark);
   for (std::size_t at = last_mark; at-- > first_mark;) {
     const auto [index, before] = undo_[at];
-    const Choice& lasting = entries_[index].values.after_commit;
-    assign(index, lasting.text == before.after_commit.text ? before.current : lasting, true);
+    if (entries_[index].values.plain_sets == before.plain_sets) assign(index, before.current, true);
   }
   derive_effects();
 }

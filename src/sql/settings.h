@@ -100,6 +100,7 @@ class Settings {
   struct Values {
     Choice current;
     Choice after_commit;  // Differs under SET LOCAL.
+    std::uint32_t plain_sets = 0;
   };
   struct Entry {
     std::string name;

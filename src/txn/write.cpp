@@ -334,10 +334,11 @@ Result<Outcome> RowWriter::share_keys(Row& row, const NewVersion& version, Holde
       TRY(wait_apart(row.key, holder));
       continue;
     }
+    const bool own = header.writer == reader_.own.id;
     // The lock comes before the look at the row's past, which a hot row would otherwise outrun.
-    if (newest.exists() && header.writer != reader_.own.id) hold_shared(row.key, RowLock::kKeyShare);
+    if (newest.exists() && !own) hold_shared(row.key, RowLock::kKeyShare);
     newest.leaf.latch.release();
-    if (newest.index && !TRY(history_.keys_changed(header, row.header))) return Outcome::kDone;
+    if (newest.index && !own && !TRY(history_.keys_changed(header, row.header))) return Outcome::kDone;
     return replace(row, version, RowLock::kKeyShare, if_held);
   }
 }

@@ -183,6 +183,7 @@ TEST_F(SchemaTest, AStandbyFollowsTheCatalogAndThenLeads) {
   EXPECT_EQ(reader("SELECT * FROM t"), "new");
 
   standby.lead();
+  EXPECT_EQ(reader("SHOW in_hot_standby"), "off");
   EXPECT_EQ(reader("INSERT INTO t VALUES ('mine')"), "INSERT 0 1");
   EXPECT_EQ(reader.reported["in_hot_standby"], "off");
 }

@@ -331,11 +331,14 @@ bool TableEditor::retyped_keys_are_overtaken() {
   return false;
 }
 
-// PostgreSQL makes them anew, so they act last. A check that is put off names its key by oid, so neither
-// table may have one, in any session.
+// PostgreSQL makes them anew, so they act last, and SET CONSTRAINTS forgets them. A check that is put off
+// names its key by oid, so neither table may have one, in any session.
 void TableEditor::renew_retyped_keys() {
   const std::vector<Oid> turns = in_order_of_renewal(retyped_keys_, table_.oid);
-  if (std::ranges::is_sorted(turns) && !retyped_keys_are_overtaken()) return;
+  const auto was_named = [&](Oid key) { return change_.runtime.events.was_named(key); };
+  if (std::ranges::is_sorted(turns) && std::ranges::none_of(turns, was_named) &&
+      !retyped_keys_are_overtaken())
+    return;
   const auto stop_writes = [&](Oid table) -> const Table& {
     const Table& locked = lock_related(table, txn::LockMode::kBlockWrites);
     change_.runtime.events.require_none_pending(locked, "ALTER TABLE");

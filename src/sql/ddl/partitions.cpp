@@ -94,6 +94,14 @@ void require_room(const PartitionMap& map, const std::string& name, const Partit
   }
 }
 
+// No lock stops a statement of this session that has called this one. A writer would go on with the old
+// bounds. Readers keep the partitions of their snapshot, and pending events do no harm.
+void require_unwritten(SchemaChange& change, const Table& table, std::string_view action) {
+  Runtime& runtime = change.runtime;
+  if (runtime.events.is_acting_on(table) || runtime.is_using(table.oid, kWrite))
+    runtime.require_unused(table, action);
+}
+
 // It holds up nobody but other changes of the definition. A SHARE lock keeps it out, since it may bring rows.
 Table lock_parent(SchemaChange& change, const PgQuery__RangeVar& name, SqlState if_plain) {
   change.lock_gently();
@@ -102,7 +110,9 @@ Table lock_parent(SchemaChange& change, const PgQuery__RangeVar& name, SqlState 
     change.require_owner(parent, "table");
     if (!parent.is_partitioned()) throw SqlError(if_plain, "table \"{}\" is not partitioned", parent.name);
     if (std::exchange(locked, parent.oid) != parent.oid) continue;
-    change.runtime.require_unused(parent, "ALTER TABLE");
+    for (const Table* each : lineage_of(change.catalog(), parent))
+      require_unwritten(change, *each, "ALTER TABLE");
+    change.runtime.events.require_none_pending(parent, "ALTER TABLE");
     return parent;
   }
 }
@@ -122,17 +132,11 @@ void narrow_default(SchemaChange& change, Oid parent, Oid added) {
   if (member != nullptr && member->table->oid != added) verify_bounds(change, member->table->oid);
 }
 
-// No lock stops a statement of this session that has called this one. It would go on with the wider bounds.
 void stop_writers_of(SchemaChange& change, Oid default_partition) {
   change.lock(default_partition, kBlockWrites);
   const Catalog& catalog = change.catalog();
-  Runtime& runtime = change.runtime;
-  for (const Table* table : tree_of(catalog, *catalog.tables.at(default_partition))) {
-    // Pending events alone do no harm.
-    if (runtime.events.is_acting_on(*table) || (runtime.has_cursor_on && runtime.has_cursor_on(table->oid)) ||
-        (runtime.runner != nullptr && runtime.runner->is_using(table->oid)))
-      runtime.require_unused(*table, "narrow the default partition");
-  }
+  for (const Table* table : tree_of(catalog, *catalog.tables.at(default_partition)))
+    require_unwritten(change, *table, "narrow the default partition");
 }
 
 // Without a default partition, no row that is being written could belong to the new one.
@@ -217,6 +221,17 @@ void require_unreferenced(SchemaChange& change, const Table& partition) {
   }
 }
 
+// It keeps its foreign keys, and so their deferred checks. The events of an inherited trigger would be lost.
+bool may_leave_with_events(Runtime& runtime, const Table& partition) {
+  const auto may_be_lost = [](const Trigger& trigger) {
+    return trigger.inherited_from != 0 && trigger.deferrable;
+  };
+  const auto is_in_use = [&](const Table* table) { return runtime.is_in_use(*table); };
+  return runtime.trigger_depth == 0 &&
+         std::ranges::none_of(tree_of(*runtime.latest_catalog(), partition), is_in_use) &&
+         std::ranges::none_of(partition.triggers, may_be_lost);
+}
+
 // Readers keep the partitions of their snapshot, so CONCURRENTLY has nothing to add.
 void detach_table(SchemaChange& change, const Table& parent, const PgQuery__PartitionCmd& command) {
   if (command.concurrent != 0 && partition_map(change.catalog(), parent.oid).default_member() != nullptr)
@@ -227,7 +242,10 @@ void detach_table(SchemaChange& change, const Table& parent, const PgQuery__Part
     throw SqlError(sqlstate::kUndefinedTable, R"(relation "{}" is not a partition of relation "{}")",
                    named.name, parent.name);
   change.lock(named.oid, kBlockRowLocks);
-  TableEditor editor(change, *change.catalog().tables.at(named.oid));
+  const Table& partition = *change.catalog().tables.at(named.oid);
+  TableEditor editor(
+      change, partition,
+      may_leave_with_events(change.runtime, partition) ? TableEditor::kMayBeInUse : "ALTER TABLE");
   require_unreferenced(change, editor.table());
   editor.leave_parent();
   editor.save();

@@ -121,7 +121,7 @@ void limit_expressions(const std::vector<const StoredExpr*>& now,
 }
 
 TableEditor::TableEditor(SchemaChange& change, Table table, std::string_view action)
-    : change_(change), before_(table), table_(std::move(table)), may_be_in_use_(action == kOnlyAddsTrigger) {
+    : change_(change), before_(table), table_(std::move(table)), may_be_in_use_(action == kMayBeInUse) {
   if (!may_be_in_use_) change.runtime.require_unused(table_, action);
   for (const Column& column : table_.columns)
     sources_.push_back(make_column(column.type, static_cast<std::uint32_t>(sources_.size())));

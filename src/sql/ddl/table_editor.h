@@ -7,12 +7,14 @@ namespace tideline::sql {
 // Collects changes to the definition of a new or a locked table, then brings its trees in line.
 class TableEditor {
  public:
-  static constexpr std::string_view kOnlyAddsTrigger = "CREATE TRIGGER";  // Then the table may be in use.
+  // In place of an action that open statements and pending events can live with.
+  static constexpr std::string_view kMayBeInUse{};
 
   // A table without a tree is new. `action` names the statement, for errors.
   TableEditor(SchemaChange& change, Table table, std::string_view action = "ALTER TABLE");
 
   [[nodiscard]] Table& table() { return table_; }
+  void let_partitions_be_in_use() { may_be_in_use_ = true; }
 
   // In columns.cpp. A new column's keys and checks wait for add_column_constraints(), since they may
   // name later columns.

@@ -333,6 +333,10 @@ void alter_table(SchemaChange& change, const PgQuery__AlterTableStmt& statement)
   if (editor.table().materialized) std::ranges::for_each(NODES(statement, cmds), require_fit_for_view);
   const bool only = statement.relation->inh == 0;
   if (only) editor.keep_from_partitions();
+  const auto alters_constraint = [](const Node* command) {
+    return command->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint;
+  };
+  if (std::ranges::all_of(NODES(statement, cmds), alters_constraint)) editor.let_partitions_be_in_use();
   if (!only && std::ranges::any_of(NODES(statement, cmds), reaches_partitions))
     require_owner_of_partitions(change, editor.table());
   for (const Node* command : NODES(statement, cmds))

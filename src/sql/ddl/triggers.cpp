@@ -36,7 +36,7 @@ Trigger& require_trigger(Table& table, std::string_view name) {
 void save_in_order(SchemaChange& change, Table& table, std::string_view renewed = {}) {
   std::ranges::sort(table.triggers, {}, &Trigger::name);
   if (!table.is_partitioned()) return change.save(table);
-  TableEditor editor(change, table, renewed.empty() ? "ALTER TABLE" : TableEditor::kOnlyAddsTrigger);
+  TableEditor editor(change, table, renewed.empty() ? "ALTER TABLE" : TableEditor::kMayBeInUse);
   editor.pass_down([renewed](TableEditor& partition) {
     if (Trigger* trigger = find_trigger(partition.table(), renewed);
         trigger != nullptr && trigger->inherited_from != 0)

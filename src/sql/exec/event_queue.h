@@ -85,6 +85,7 @@ class EventQueue {
   // SET CONSTRAINTS, for these keys and triggers. Nothing stands for ALL.
   using Sources = std::optional<std::span<const Oid>>;
   void set_deferred(Sources sources, bool deferred);
+  [[nodiscard]] bool was_named(Oid source) const { return choices_.named.contains(source); }
   // Throws 55006 while the table's writes have events, which its present definition shaped.
   void require_none_pending(const Table& table, std::string_view action) const;
   // Whether a key's action is just writing the table, or one above it.

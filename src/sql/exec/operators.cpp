@@ -71,8 +71,11 @@ class Projection final : public Operator {
 
 class SetProjection final : public Operator {
  public:
-  SetProjection(Slots& slots, OperatorPtr input, std::vector<Assignment> calls)
-      : Operator(slots, std::move(input)), calls_(std::move(calls)), sets_(calls_.size()) {}
+  SetProjection(Slots& slots, OperatorPtr input, std::vector<Assignment> calls, bool is_in_from)
+      : Operator(slots, std::move(input)),
+        calls_(std::move(calls)),
+        sets_(calls_.size()),
+        is_in_from_(is_in_from) {}
 
   void open() override {
     for (auto& set : sets_) set.reset();
@@ -83,7 +86,10 @@ class SetProjection final : public Operator {
       if (!input().next()) return false;
       EvalContext context = slots().context();
       context.arena = &arena_;
-      for (std::size_t i = 0; i < calls_.size(); ++i) sets_[i] = open_set(*calls_[i].value, context);
+      for (std::size_t i = 0; i < calls_.size(); ++i) {
+        sets_[i] = open_set(*calls_[i].value, context);
+        if (is_in_from_) sets_[i]->run_to_end();
+      }
     }
     return true;
   }
@@ -108,6 +114,7 @@ class SetProjection final : public Operator {
 
   std::vector<Assignment> calls_;
   std::vector<std::unique_ptr<ValueSet>> sets_;
+  bool is_in_from_;
   Arena arena_{memory()};
 };
 
@@ -224,9 +231,10 @@ OperatorPtr make_projection(Slots& slots, OperatorPtr input, std::vector<Assignm
   return std::make_unique<Projection>(slots, std::move(input), std::move(assignments));
 }
 
-OperatorPtr make_set_projection(Slots& slots, OperatorPtr input, std::vector<Assignment> calls) {
+OperatorPtr make_set_projection(Slots& slots, OperatorPtr input, std::vector<Assignment> calls,
+                                bool is_in_from) {
   if (calls.empty()) return input;
-  return std::make_unique<SetProjection>(slots, std::move(input), std::move(calls));
+  return std::make_unique<SetProjection>(slots, std::move(input), std::move(calls), is_in_from);
 }
 
 OperatorPtr make_limit(Slots& slots, OperatorPtr input, ExprPtr offset, ExprPtr count) {

@@ -31,8 +31,9 @@ bool append_keys(Slots& slots, std::span<const SortKey> keys, Bytes& out);
 [[nodiscard]] OperatorPtr make_gate(Slots& slots, OperatorPtr input, ExprPtr condition);
 [[nodiscard]] OperatorPtr make_projection(Slots& slots, OperatorPtr input,
                                           std::vector<Assignment> assignments);
-// Runs set-returning calls in step, for each input row.
-[[nodiscard]] OperatorPtr make_set_projection(Slots& slots, OperatorPtr input, std::vector<Assignment> calls);
+// Runs set-returning calls in step, for each input row. In FROM, each runs to its end first.
+[[nodiscard]] OperatorPtr make_set_projection(Slots& slots, OperatorPtr input, std::vector<Assignment> calls,
+                                              bool is_in_from = false);
 // Either bound may be null.
 [[nodiscard]] OperatorPtr make_limit(Slots& slots, OperatorPtr input, ExprPtr offset, ExprPtr count);
 

@@ -182,6 +182,11 @@ const Index* Reference::locate_parent() {
   EvalContext context{&runtime_, &arena_, row_.data()};
   const Catalog& catalog = *execution_.catalog;
   const Table* leaf = partition_map(catalog, parent_.oid).leaf_for(context, other_key_);
+  if (leaf == nullptr && runtime_.mode.repeatable()) {
+    runtime_.require_unchanged(catalog, parent_);
+    if (partition_map(*runtime_.latest_catalog(), parent_.oid).leaf_for(context, other_key_) != nullptr)
+      throw changed_definition(parent_);
+  }
   if (leaf == nullptr) return nullptr;
   if (runtime_.mode.repeatable()) runtime_.require_unchanged(catalog, *leaf);
   parent_decoder_.turn_to(*leaf, parent_marks_);
@@ -228,7 +233,11 @@ bool Reference::child_still_has(ByteView row_key, Values values, const txn::Snap
 // If the row no longer has these values, a later event speaks for it. That is likely only after a delay.
 void Reference::check_child(ByteView row_key, Values values, const txn::Snapshot& snapshot) {
   if (key_.deferrable && !child_still_has(row_key, values, snapshot)) return;
-  if (encode_child(values, wanted_) && lock_parent(snapshot)) return;
+  // As in PostgreSQL, a partitioned parent's row may be newer than the snapshot.
+  const bool may_be_newer = parent_.is_partitioned() && runtime_.mode.repeatable();
+  if (encode_child(values, wanted_) &&
+      (lock_parent(snapshot) || (may_be_newer && lock_parent(must(transaction_.latest_snapshot())))))
+    return;
   if (child_still_has(row_key, values, snapshot)) throw orphan(values);
 }
 
@@ -256,7 +265,10 @@ void Reference::for_each_child(Values of_parent, const txn::Snapshot& snapshot, 
 // check waits for this transaction. So the newest rows are all the children that there can be.
 void Reference::forbid_children(Values of_parent, KeyAction action, const txn::Snapshot& snapshot) {
   const bool restricts = action == KeyAction::kRestrict;
-  if (!restricts && lock_parent(snapshot)) return;  // Another row has taken the key over.
+  // Another row may have taken the key over, and the action may have updated that one.
+  if (!restricts &&
+      (changes_children(action) ? lock_parent(must(transaction_.snapshot())) : lock_parent(snapshot)))
+    return;
   const bool outdated = runtime_.mode.repeatable() || changes_children(action);
   const txn::Snapshot newer = outdated ? must(transaction_.latest_snapshot()) : txn::Snapshot();
   if (runtime_.mode.repeatable()) runtime_.require_unchanged(*execution_.catalog, child_);  // As of `newer`.

@@ -78,6 +78,7 @@ void Runtime::enter(StatementFrame& inner) {
       caller.execution != nullptr ? &caller.execution->snapshot : caller.callers_snapshot;
   inner.bars_writes = caller.bars_writes;
   inner.is_for_index = caller.is_for_index;
+  inner.outlasts_savepoint = caller.outlasts_savepoint;
   frame_ = &inner;
 }
 
@@ -230,12 +231,19 @@ void Runtime::require_rows_of_snapshot(const Table& table) const {
       .with_hint("Lock the table before the transaction's first query.");
 }
 
+bool Runtime::is_using(Oid table, txn::LockMode least) const {
+  return (has_cursor_on && has_cursor_on(table, least)) ||
+         (runner != nullptr && runner->is_using(table, least));
+}
+
+bool Runtime::is_in_use(const Table& table) {
+  const auto is_used = [&](const Table* each) { return is_using(each->oid, txn::LockMode::kRead); };
+  return table.partition_of == 0 ? is_used(&table)
+                                 : std::ranges::any_of(lineage_of(*latest_catalog(), table), is_used);
+}
+
 void Runtime::require_unused(const Table& table, std::string_view action) {
-  const auto is_used = [&](const Table* each) {
-    return (has_cursor_on && has_cursor_on(each->oid)) || (runner != nullptr && runner->is_using(each->oid));
-  };
-  if (table.partition_of == 0 ? is_used(&table)
-                              : std::ranges::any_of(lineage_of(*latest_catalog(), table), is_used)) {
+  if (is_in_use(table)) {
     throw SqlError("55006", "cannot {} \"{}\" because it is being used by active queries in this session",
                    action, table.name);
   }

@@ -193,6 +193,10 @@ class Runtime final : public Environment {
   [[nodiscard]] const StoredRole& role(const Catalog& in) const;
   [[nodiscard]] bool may(const Catalog& in, const Object& object, Privileges any_of) const;
   void require(const Catalog& in, const Object& object, Privileges any_of) const;
+  // By an open statement of the session that names it, under at least that lock.
+  [[nodiscard]] bool is_using(Oid table, txn::LockMode least) const;
+  // The same under any lock, or through one of its parents.
+  [[nodiscard]] bool is_in_use(const Table& table);
   // Throws 55006 if the session has a cursor or queued events on it.
   void require_unused(const Table& table, std::string_view action);
   void require_writable(std::string_view action) const;
@@ -282,7 +286,7 @@ class Runtime final : public Environment {
   DrawnNumbers drawn_numbers;
   std::shared_ptr<Notifier> notifier;  // Once it has needed one.
   Oid temporary_schema = 0;  // Once it has needed one. A rollback or DISCARD may have removed it since.
-  std::function<bool(Oid table)> has_cursor_on;
+  std::function<bool(Oid table, txn::LockMode least)> has_cursor_on;
   std::function<std::vector<ListedCursor>()> list_cursors;
   StatementRunner* runner = nullptr;
   std::map<std::pair<Oid, Oid>, std::weak_ptr<const routine::Program>>

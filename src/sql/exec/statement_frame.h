@@ -46,13 +46,15 @@ class StatementFrame {
   std::string_view text;              // In which its locations lie. Only for one that has no plan.
   Execution* execution = nullptr;     // While its operators run.
   const char* stack_start = nullptr;  // That of the client's statement. Null in that one's own frame.
-  // These three pass on to the frames inside it.
+  // These four pass on to the frames inside it.
   const txn::Snapshot* callers_snapshot =
       nullptr;               // What a STABLE function sees, if there is no `execution`.
   bool bars_writes = false;  // While DDL, which cannot be entered again, calls functions.
   // A function computes an index entry. If it gave another one later, the first would outlive its row. So it
   // is not taken at its word that it is immutable.
   bool is_for_index = false;
+  bool outlasts_savepoint =
+      false;  // Its operators are those of a cursor that is older than an open savepoint.
 
   // What its writes have left for EventQueue to do at its end.
   EventList events;

@@ -32,7 +32,8 @@ class NestedStatement {
 
   [[nodiscard]] virtual std::span<const OutputColumn> columns() const = 0;
   [[nodiscard]] virtual bool returns_rows() const = 0;
-  [[nodiscard]] virtual bool writes() const = 0;  // It is an INSERT, an UPDATE or a DELETE.
+  [[nodiscard]] virtual bool writes() const = 0;          // It is an INSERT, an UPDATE or a DELETE.
+  [[nodiscard]] virtual bool is_plain_query() const = 0;  // A SELECT with no write in its WITH.
   // It is still running, and locks rows or is volatile.
   [[nodiscard]] virtual bool has_effects() = 0;
   // Before the first row, if the caller will run other statements before the last. A write then runs to its
@@ -65,8 +66,8 @@ class StatementRunner {
       const std::function<void()>& body, const std::function<bool(const SqlError&)>& catches) = 0;
   // For a procedure that no plan has called. Begins the next transaction. Open queries keep their rows.
   virtual void end_transaction(bool commits) = 0;
-  // Whether one that has not ended has yet to read or write the table.
-  [[nodiscard]] virtual bool is_using(Oid table) const = 0;
+  // Whether one that has not ended has yet to read or write the table, under at least that lock.
+  [[nodiscard]] virtual bool is_using(Oid table, txn::LockMode least) const = 0;
 };
 
 }  // namespace tideline::sql

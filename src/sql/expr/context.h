@@ -92,6 +92,8 @@ class ValueSet {
   virtual ~ValueSet() = default;
   // The value may point into `arena` or this set.
   virtual std::optional<Value> next(Arena& arena) = 0;
+  // Has all its effects now, however few of its rows are read.
+  virtual void run_to_end() {}
 
   MemoryCharge arguments;
   MemoryCharge rows;  // If it has computed them all.

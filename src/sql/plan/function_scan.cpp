@@ -141,7 +141,7 @@ Relation& add_function_scan(QueryScope& scope, const PgQuery__RangeFunction& ite
   };
   const Slot first = record ? record->index : relation.first;
   if (calls[0]->kind == ExprKind::kSetCall) {
-    relation.source = make_set_projection(slots, make_single_row(slots), assignments(first, calls));
+    relation.source = make_set_projection(slots, make_single_row(slots), assignments(first, calls), true);
     relation.set_call = calls[0];
   } else {
     relation.source = make_values(slots, first, {calls});

@@ -18,6 +18,12 @@ class Activation {
 
   // The arguments must outlive this object, and the result does not.
   Value run(std::span<const Value> arguments);
+  // The same for a set in SQL, but a last statement that is a plain query is only begun.
+  void begin(std::span<const Value> arguments);
+  [[nodiscard]] bool is_paused() const { return paused_query_ != nullptr; }
+  // Its next row, which lasts until the next call. Nothing at the end.
+  std::optional<Value> resume();
+  void run_to_end();  // The rest goes into `rows`.
   // Plans the statements of a function in SQL, and runs none.
   void check_statements();
 
@@ -141,6 +147,8 @@ class Activation {
   bool must_catch_up_;
   std::optional<Runtime::SeenByCallees> own_snapshot_;
   std::forward_list<std::pair<TypeId, Shape>> later_shapes_;
+  bool may_pause_ = false;
+  std::unique_ptr<NestedStatement> paused_query_;
 
   int line_ = 0;
   LabelId jump_to_ = 0;

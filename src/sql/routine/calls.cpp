@@ -19,10 +19,11 @@ using Arguments = boost::container::small_vector<Value, 8>;
 // The frame and the role under which a routine runs.
 class Surroundings {
  public:
-  explicit Surroundings(Runtime& runtime)
+  // A call that pauses has a frame that outlasts this.
+  explicit Surroundings(Runtime& runtime, StatementFrame* lasting = nullptr)
       : runtime_((runtime.require_nestable(), runtime)),
-        frame_(runtime.services.workspace, runtime.account),
-        entered_(runtime, frame_),
+        entered_(runtime,
+                 lasting != nullptr ? *lasting : frame_.emplace(runtime.services.workspace, runtime.account)),
         caller_(runtime.user_oid),
         acting_(runtime, caller_) {}  // Not as the owner of a view that is being planned.
   Surroundings(const Surroundings&) = delete;
@@ -33,7 +34,7 @@ class Surroundings {
 
  private:
   Runtime& runtime_;
-  StatementFrame frame_;
+  std::optional<StatementFrame> frame_;
   Runtime::InFrame entered_;
   Oid caller_;
   ActingRole acting_;
@@ -169,8 +170,8 @@ Value call_function(const Expr& call, EvalContext& context) {
   return invoke(runtime, call.index, invocation, *context.arena);
 }
 
-// As in PostgreSQL, the function runs to its end before the first row is read.
-class ReturnedRows final : public ValueSet {
+// Those of a function that has run to its end.
+class ReturnedRows : public ValueSet {
  public:
   explicit ReturnedRows(Runtime& runtime) : store(runtime.services.workspace, runtime) {}
 
@@ -187,8 +188,65 @@ class ReturnedRows final : public ValueSet {
   RowStore::Reader reader_{store};
 };
 
+// As in PostgreSQL, the last query of a function in SQL runs only as far as its rows are read.
+class RowsOnDemand final : public ReturnedRows {
+ public:
+  RowsOnDemand(Runtime& runtime, const Call& call)
+      : ReturnedRows(runtime),
+        runtime_(runtime),
+        routine_(runtime.catalog().routines.at(call.expr.index)),
+        frame_(runtime.services.workspace, runtime.account),
+        arena_(runtime.memory) {
+    runtime.require(runtime.catalog(), *routine_, privilege::kExecute);
+    if (routine_->security_definer) definer_ = runtime.owner_of(runtime.catalog(), *routine_);
+    for (const Value argument : call.args) arguments_.push_back(argument.copy_to(arena_));
+    inside([&] {
+      program_ =
+          runtime.services.programs->get(runtime, *routine_, 0, settled_type(*routine_, call.expr.args));
+      activation_ = std::make_unique<Activation>(runtime, *program_, &store, false);
+      activation_->begin({arguments_.data(), arguments_.size()});
+    });
+  }
+
+  std::optional<Value> next(Arena& arena) override {
+    if (!activation_->is_paused()) return ReturnedRows::next(arena);
+    std::optional<Value> value;
+    inside([&] { value = activation_->resume(); });
+    return value;
+  }
+
+  void run_to_end() override {
+    if (activation_->is_paused()) inside([&] { activation_->run_to_end(); });
+  }
+
+ private:
+  template <class Body>
+  void inside(Body body) {
+    Surroundings surroundings(runtime_, &frame_);
+    if (definer_ != 0) surroundings.become(definer_);
+    OwnSettings settings(runtime_, *routine_);
+    without_location(body);
+    settings.restore();
+  }
+
+  Runtime& runtime_;
+  std::shared_ptr<const Routine> routine_;
+  Oid definer_ = 0;
+  StatementFrame frame_;
+  Arena arena_;
+  Arguments arguments_;
+  std::shared_ptr<const Program> program_;
+  std::unique_ptr<Activation> activation_;
+};
+
 std::unique_ptr<ValueSet> open_function(const Call& call) {
   Runtime& runtime = call.environment().session();
+  const Routine& routine = require_routine(runtime.catalog(), call.expr.index);
+  // A rollback to the savepoint would take a paused query's locks away, and perhaps its tables.
+  const bool may_pause = !runtime.frame().outlasts_savepoint && !runtime.frame().is_for_index;
+  if (routine.language == Language::kSql && may_pause &&
+      !(routine.strict && std::ranges::any_of(call.args, &Value::is_null)))
+    return std::make_unique<RowsOnDemand>(runtime, call);
   auto rows = std::make_unique<ReturnedRows>(runtime);
   invoke(runtime, call.expr.index, {.arguments = call.args, .rows = &rows->store, .written = call.expr.args},
          call.arena());

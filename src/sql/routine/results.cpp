@@ -88,7 +88,7 @@ Activation::Flow Activation::perform(const ReturnRows& step) {
     result_ = result_of(row);
     return Flow::kReturn;
   }
-  const std::unique_ptr<NestedStatement> query = start_query(step.source);
+  std::unique_ptr<NestedStatement> query = start_query(step.source);
   require_result_types(fields_in(query->columns(), nullptr));
   if (rows_ == nullptr) {
     if (const Value* row = query->next())
@@ -96,11 +96,34 @@ Activation::Flow Activation::perform(const ReturnRows& step) {
     query->finish();
     return Flow::kReturn;
   }
+  if (may_pause_ && query->is_plain_query()) {
+    paused_query_ = std::move(query);
+    return Flow::kOn;
+  }
   for (; const Value* row = query->next(); begin_step())
     add_to_set(result_of(fields_in(query->columns(), row)));
   row_count_ = query->finish();
   set_found(row_count_ > 0);
   return Flow::kOn;
+}
+
+void Activation::begin(std::span<const Value> arguments) {
+  may_pause_ = true;
+  run(arguments);
+}
+
+std::optional<Value> Activation::resume() try {
+  begin_step();
+  if (const Value* row = paused_query_->next()) return result_of(fields_in(paused_query_->columns(), row));
+  std::exchange(paused_query_, nullptr)->finish();
+  return std::nullopt;
+} catch (SqlError& error) {
+  add_context(error);
+  throw;
+}
+
+void Activation::run_to_end() {
+  while (const std::optional<Value> value = resume()) add_to_set(*value);
 }
 
 }  // namespace tideline::sql::routine

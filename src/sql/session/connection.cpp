@@ -42,6 +42,8 @@ Connection::Connection(Services& services, SharedStatements& statements, SlowLog
       shown_(id, login) {}
 
 Connection::~Connection() {
+  portals_.leave(true);
+  portals_.close_all();  // They may hold queries of `nested_`.
   on_close_();
   if (ReplicationSlots* slots = runtime_.services.engine.slots()) slots->end_session(id_);
   if (runtime_.temporary_schema != 0) runtime_.services.abandoned_schemas.add(runtime_.temporary_schema);
@@ -157,6 +159,7 @@ void Connection::set_limits(Instant start) {
 void Connection::begin_statement(const Node* statement) {
   const bool first = block_.state() == TransactionBlock::State::kNone;
   block_.admit(statement);
+  follow_role();
   committed_inside_ = false;
   runtime_.statement_started =
       first ? block_.started_at() : std::max(block_.started_at(), now() - spent_preparing_);
@@ -171,16 +174,20 @@ void Connection::begin_preparing(const Prepared& prepared) {
   shown_.run(prepared.script, {}, block_.started_at(), runtime_.statement_started);
 }
 
+void Connection::follow_role() {
+  if (runtime_.in_recovery() == was_in_recovery_) [[likely]]
+    return;
+  was_in_recovery_ = !was_in_recovery_;
+  runtime_.settings.force("in_hot_standby", was_in_recovery_ ? "on" : "off");
+}
+
 void Connection::become_idle() {
   paused_ = true;
   has_executed_ = block_.state() == TransactionBlock::State::kImplicit;
   forget_new_statement();
   spent_preparing_ = {};
   Settings& settings = runtime_.settings;
-  if (runtime_.in_recovery() != was_in_recovery_) [[unlikely]] {
-    was_in_recovery_ = !was_in_recovery_;
-    settings.force("in_hot_standby", was_in_recovery_ ? "on" : "off");
-  }
+  follow_role();
   if (settings.report(runtime_.client))
     shown_.set_application(runtime_.setting("application_name").value_or(""));
   results_.release_large_buffer();

@@ -99,6 +99,7 @@ class Connection final : public Session {
   void end_statement(std::string_view outcome);
   // After end_statement(), for pg_stat_statements.
   void count_call(Portal& portal);
+  void follow_role();
   void become_idle();
   std::shared_ptr<Script> parse_text(std::string_view text);
   std::shared_ptr<Prepared> prepare(std::string_view text, std::span<const std::uint32_t> parameter_types,

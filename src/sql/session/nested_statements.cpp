@@ -66,14 +66,18 @@ class NestedStatements::Running final : public NestedStatement {
     portal_.hold();
   }
 
-  [[nodiscard]] bool is_reading(Oid table) const {
-    return portal_.is_reading(table) || std::ranges::count(looped_over_, table, &RelationLock::relation) > 0;
+  [[nodiscard]] bool is_reading(Oid table, txn::LockMode least) const {
+    const auto is_it = [&](const RelationLock& lock) { return lock.relation == table && lock.mode >= least; };
+    return portal_.is_reading(table, least) || std::ranges::any_of(looped_over_, is_it);
   }
   [[nodiscard]] bool changes_rows() const {
     return writes() ||
            (NODE_IS(*portal_.prepared->node, SELECT_STMT) && has_writes_in_with(*portal_.prepared->node));
   }
   [[nodiscard]] bool returns_rows() const override { return portal_.prepared->columns.has_value(); }
+  [[nodiscard]] bool is_plain_query() const override {
+    return NODE_IS(*portal_.prepared->node, SELECT_STMT) && !changes_rows();
+  }
   [[nodiscard]] bool has_effects() override {
     return is_running() &&
            (portal_.plan().execution.is_volatile || !portal_.plan().execution.write_action.empty());
@@ -174,7 +178,8 @@ void NestedStatements::end_transaction(bool commits) {
   if (std::ranges::any_of(open_, &Running::changes_rows))
     throw SqlError(sqlstate::kNotInPrerequisiteState,
                    "cannot end a transaction inside a loop that is not read-only");
-  for (Running* statement : std::vector(open_)) statement->hold();
+  // Each may begin and end later ones, those of its functions.
+  for (std::size_t held = 0; held < open_.size();) open_[held++]->hold();
   runtime_.check_interrupts();
   const bool commits_write = commits && runtime_.transaction.has_written();
   commits ? block_.end_implicit() : block_.fail();
@@ -182,8 +187,9 @@ void NestedStatements::end_transaction(bool commits) {
   on_new_transaction_(commits_write);
 }
 
-bool NestedStatements::is_using(Oid table) const {
-  return std::ranges::any_of(open_, [&](const Running* statement) { return statement->is_reading(table); });
+bool NestedStatements::is_using(Oid table, txn::LockMode least) const {
+  return std::ranges::any_of(open_,
+                             [&](const Running* statement) { return statement->is_reading(table, least); });
 }
 
 std::shared_ptr<Prepared> NestedStatements::prepare(const NestedRequest& request) {

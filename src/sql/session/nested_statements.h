@@ -27,7 +27,7 @@ class NestedStatements final : public StatementRunner {
   std::optional<SqlError> attempt(const std::function<void()>& body,
                                   const std::function<bool(const SqlError&)>& catches) override;
   void end_transaction(bool commits) override;
-  [[nodiscard]] bool is_using(Oid table) const override;
+  [[nodiscard]] bool is_using(Oid table, txn::LockMode least) const override;
 
  private:
   class Running;

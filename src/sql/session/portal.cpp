@@ -10,9 +10,12 @@ namespace {
 // While a statement's operators work.
 class Executing {
  public:
-  Executing(StatementFrame& frame, Execution& execution) : frame_(frame) {
-    frame.execution = &execution;
-    execution.mark_stack(frame.stack_start);
+  Executing(Runtime& runtime, Execution& execution, bool predates_savepoint)
+      : frame_(runtime.frame()),
+        outlasts_(frame_.outlasts_savepoint,
+                  frame_.outlasts_savepoint || (predates_savepoint && runtime.mode.in_savepoint)) {
+    frame_.execution = &execution;
+    execution.mark_stack(frame_.stack_start);
   }
   Executing(const Executing&) = delete;
   Executing& operator=(const Executing&) = delete;
@@ -20,6 +23,7 @@ class Executing {
 
  private:
   StatementFrame& frame_;
+  Override<bool> outlasts_;
 };
 
 // A table that was attached since an old snapshot has rows in it, which the statement would pass over.
@@ -99,7 +103,7 @@ void Portal::open() {
   execution.parameters = parameters.data();
   execution.rows_written = 0;
   execution.checks = 0;
-  const Executing executing(runtime_.frame(), execution);
+  const Executing executing(runtime_, execution, predates_savepoint);
   runtime_.keep_types_of(execution.catalog);
   state_ = State::kRunning;
   at_end_ = false;
@@ -115,8 +119,10 @@ void Portal::expect_steps() {
   if (!prepared->plannable || plan_->may_write()) spool();
 }
 
-bool Portal::is_reading(Oid table) const {
-  const auto is_it = [table](const Execution::TableUse& use) { return use.table->oid == table; };
+bool Portal::is_reading(Oid table, txn::LockMode least) const {
+  const auto is_it = [&](const Execution::TableUse& use) {
+    return use.table->oid == table && use.mode >= least;
+  };
   return plan_ && plan_->execution.snapshot && !spooled_ &&
          std::ranges::any_of(plan_->execution.tables, is_it);
 }
@@ -145,7 +151,7 @@ const Value* Portal::next() {
   }
   Query& query = *plan_->statement.query;
   if (!at_end_) {
-    const Executing executing(runtime_.frame(), plan_->execution);
+    const Executing executing(runtime_, plan_->execution, predates_savepoint);
     at_end_ = !query.next();
     if (runtime_.settings.effects().as_of != runtime_.mode.as_of && !plan_->execution.tables.empty())
         [[unlikely]] {
@@ -193,7 +199,7 @@ void Portal::clear() noexcept {
   finished_tag = {};
   rows_counted = 0;
   time_counted = {};
-  outlives_commit = held_ = false;
+  predates_savepoint = outlives_commit = held_ = false;
 }
 
 Portal& Portals::create(std::string_view name, std::shared_ptr<Prepared> prepared) {
@@ -228,9 +234,15 @@ Portal& Portals::find(std::string_view name, std::string_view kind) {
   return found->second;
 }
 
-bool Portals::has_cursor_on(Oid table) const {
-  return unnamed_.is_reading(table) ||
-         std::ranges::any_of(named_, [&](const auto& entry) { return entry.second.is_reading(table); });
+void Portals::note_savepoint() {
+  unnamed_.predates_savepoint = true;
+  for (auto& [name, portal] : named_) portal.predates_savepoint = true;
+}
+
+bool Portals::has_cursor_on(Oid table, txn::LockMode least) const {
+  return unnamed_.is_reading(table, least) || std::ranges::any_of(named_, [&](const auto& entry) {
+           return entry.second.is_reading(table, least);
+         });
 }
 
 bool Portals::defers_closing(const Portal& portal) {

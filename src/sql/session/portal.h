@@ -41,7 +41,7 @@ class Portal {
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool is_held() const { return held_; }
   // Whether it has a snapshot, and has yet to read the table by it.
-  [[nodiscard]] bool is_reading(Oid table) const;
+  [[nodiscard]] bool is_reading(Oid table, txn::LockMode least) const;
   // Only while it is bound or running.
   [[nodiscard]] const Plan& plan() const { return *plan_; }
 
@@ -55,6 +55,7 @@ class Portal {
   // Of its steps so far, for pg_stat_statements.
   std::uint64_t rows_counted = 0;
   Duration time_counted{};
+  bool predates_savepoint = false;
   bool outlives_commit = false;  // WITH HOLD
   MemoryCharge memory;           // Of one that has a name.
 
@@ -79,7 +80,7 @@ class Portal {
 class Portals {
  public:
   explicit Portals(Runtime& runtime) : runtime_(runtime), unnamed_(runtime) {
-    runtime.has_cursor_on = [this](Oid table) { return has_cursor_on(table); };
+    runtime.has_cursor_on = [this](Oid table, txn::LockMode least) { return has_cursor_on(table, least); };
     runtime.list_cursors = [this] { return list(); };
   }
   Portals(const Portals&) = delete;
@@ -96,6 +97,7 @@ class Portals {
   void close_all() noexcept;
   // Before a commit: holds the cursors WITH HOLD, and closes the rest.
   void hold_or_close();
+  void note_savepoint();
   void committed() { first_uncommitted_ = next_serial_; }
   [[nodiscard]] std::uint64_t next_serial() const { return next_serial_; }
 
@@ -105,7 +107,7 @@ class Portals {
 
  private:
   bool defers_closing(const Portal& portal);
-  [[nodiscard]] bool has_cursor_on(Oid table) const;
+  [[nodiscard]] bool has_cursor_on(Oid table, txn::LockMode least) const;
   [[nodiscard]] std::vector<ListedCursor> list() const;
 
   Runtime& runtime_;

@@ -150,6 +150,7 @@ std::string_view TransactionBlock::run(const PgQuery__TransactionStmt& statement
       require_explicit("SAVEPOINT");
       savepoints_.push_back(savepoint(statement.savepoint_name));
       runtime_.mode.in_savepoint = true;
+      portals_.note_savepoint();
       return "SAVEPOINT";
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE: {
       require_explicit("RELEASE SAVEPOINT");

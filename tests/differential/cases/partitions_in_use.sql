@@ -1,0 +1,25 @@
+-- A loop over a table may give it partitions.
+CREATE TABLE owners (id int PRIMARY KEY)
+CREATE TABLE bills (month int, owner int CONSTRAINT owned REFERENCES owners INITIALLY DEFERRED) PARTITION BY LIST (month)
+CREATE TABLE bills_1 PARTITION OF bills FOR VALUES IN (1); INSERT INTO bills VALUES (1)
+DO $$DECLARE m int; BEGIN FOR m IN SELECT month + 1 FROM bills LOOP EXECUTE format('CREATE TABLE bills_%s PARTITION OF bills FOR VALUES IN (%1$s)', m); INSERT INTO bills VALUES (m); END LOOP; END$$
+CREATE TABLE bills_3 AS SELECT 3 AS month, NULL::int AS owner
+BEGIN; DECLARE c CURSOR FOR SELECT month FROM bills ORDER BY month
+ALTER TABLE bills ATTACH PARTITION bills_3 DEFAULT
+CREATE TABLE bills_4 PARTITION OF bills FOR VALUES IN (4)
+FETCH ALL c
+COMMIT
+-- A write to it may not.
+CREATE FUNCTION open_month() RETURNS int LANGUAGE plpgsql AS 'BEGIN CREATE TABLE bills_5 PARTITION OF bills FOR VALUES IN (5); RETURN 5; END'
+INSERT INTO bills VALUES (open_month())
+-- A partition's deferred check survives these changes.
+BEGIN; INSERT INTO bills VALUES (1, 9)
+ALTER TABLE bills ALTER CONSTRAINT owned NOT DEFERRABLE
+COMMIT
+BEGIN; INSERT INTO bills VALUES (1, 9)
+ALTER TABLE bills DETACH PARTITION bills_1
+ALTER TABLE bills DROP CONSTRAINT owned
+COMMIT
+BEGIN; INSERT INTO bills VALUES (1, 9); ALTER TABLE bills DETACH PARTITION bills_1; INSERT INTO owners VALUES (9)
+COMMIT
+DROP TABLE bills, bills_1, owners; DROP FUNCTION open_month
