@@ -33,8 +33,10 @@ bool reaches(const History& history, Lsn end, const LogTip& tip) {
 bool vouches_alone(const ShardRecord& record, const NodeReport* report) {
   if (report == nullptr || !report->trusted) return false;
   const Incarnation recorded = record.seat(report->name).incarnation;
+  // `recover-etcd` and `rollback` name a primary before it has led.
+  if (recorded == Incarnation::kNone && report->name == record.primary) return true;
   const auto& [timeline, lineage] = report->inheritance;
-  return recorded == Incarnation::kNone || recorded == report->incarnation ||
+  return recorded == report->incarnation ||
          (timeline == record.timeline && std::ranges::count(lineage, recorded) > 0);
 }
 

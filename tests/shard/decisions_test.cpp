@@ -95,6 +95,12 @@ TEST(Election, OnlyTheRecordedIncarnationVouchesAlone) {
   EXPECT_THAT(still_needed(record, reports), IsEmpty());
 }
 
+TEST(Election, AStandbyWhoseProcessIsNotRecordedDoesNotVouchAlone) {
+  std::vector<NodeReport> reports = {standby("n2", 90), standby("n3", 80)};
+  reports[1].incarnation = Incarnation{2};
+  EXPECT_THAT(needed(reports), ElementsAre("n1"));
+}
+
 TEST(Election, AnIncarnationThatHasReplacedTheRecordedOneVouchesForItOnceItHasCaughtUp) {
   ShardRecord record = five_nodes();
   record.incarnations["n3"] = Incarnation{1};
