@@ -6,7 +6,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from harness import STEADY, LocalShard, eventually, require_tool, tideline
+from harness import STEADY, LocalShard, eventually, require_tool, skip_outside_ci, tideline
 from postgres import running_postgres
 from real_shard import Machines
 from stored_shards import STORED, start_on, unpack
@@ -112,6 +112,12 @@ def folder():
 
 
 @pytest.fixture
+def as_root():
+    if os.geteuid() != 0:
+        skip_outside_ci("it must run as root")
+
+
+@pytest.fixture
 def mount(folder):
     """Mounts file systems, which takes root. Ask for it before the shard, which is then torn down first."""
     points = []
@@ -120,7 +126,7 @@ def mount(folder):
         point.mkdir(parents=True)
         done = subprocess.run(["mount", *words, point], capture_output=True, text=True)
         if done.returncode != 0:
-            pytest.skip(f"cannot mount such a file system: {done.stderr.strip()}")
+            skip_outside_ci(f"cannot mount such a file system: {done.stderr.strip()}")
         points.append(point)
         return point
 

@@ -249,7 +249,7 @@ def files_of_others(shard, user):
     ).split()
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="it needs two users")
+@pytest.mark.usefixtures("as_root")
 def test_a_rollback_by_root_leaves_the_service_its_files(new_shard, folder):
     shard, nobody = new_shard(), 65534
     as_service = commands_of(nobody, shard, folder)
@@ -262,7 +262,7 @@ def test_a_rollback_by_root_leaves_the_service_its_files(new_shard, folder):
     assert files_of_others(shard, nobody) == []
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="it needs two users")
+@pytest.mark.usefixtures("as_root")
 def test_root_leaves_nothing_that_the_service_cannot_use(new_shard, watch, folder):
     shard, nobody = new_shard(), 65534
     as_service = commands_of(nobody, shard, folder)

@@ -49,8 +49,12 @@ def eventually(what, probe, patience_s=PATIENCE_S):
     return result
 
 
+def skip_outside_ci(why):
+    (pytest.fail if os.environ.get("TIDELINE_REQUIRE_TOOLS") else pytest.skip)(why)
+
+
 def skip_without(what):
-    (pytest.fail if os.environ.get("TIDELINE_REQUIRE_TOOLS") else pytest.skip)(f"{what} is not installed")
+    skip_outside_ci(f"{what} is not installed")
 
 
 def require_tool(name):
