@@ -61,7 +61,11 @@ Result<Client::Rows> rows_of(const Host& host) {
 
 }  // namespace
 
-TwinRestore::TwinRestore(Host& plain) : plain_(plain), pages_(pages_of(plain)) {}
+TwinRestore::TwinRestore(Host& plain) : plain_(plain), pages_(pages_of(plain)) {
+  // It would equal any torn page of the twin.
+  if (std::ranges::count(pages_, kTornPage) > 0)
+    broken("wrong restore", "a finished restore has a torn page");
+}
 
 void TwinRestore::compare(Shard& shard, const repo::RestoreTarget& target, const std::string& what) const {
   const bool read_only = dice().one_in(4);

@@ -1,5 +1,7 @@
 #include "simulation/watch.h"
 
+#include <ranges>
+
 #include "repair/page_comparison.h"
 #include "replication/page_service.h"
 
@@ -8,17 +10,26 @@ namespace {
 
 constexpr std::uint64_t kMostUnsavedBytes = 512 * kKiB;  // A transfer of each writer.
 
-// Where the unbroken log from `from` ends, by the names on the second repository's disk.
-Lsn reach_in_second(const Shard& shard, Lsn from) {
+Lsn end_of(Timeline timeline, const History& history) {
+  for (const History::Entry& entry : history.entries()) {
+    if (entry.timeline.number > timeline.number) return entry.start;
+  }
+  return Lsn::max();
+}
+
+// Where that history's unbroken log from `from` ends, by the names on the second repository's disk.
+Lsn reach_in_second(const Shard& shard, const History& history, Lsn from) {
+  const auto log = shard.second_store->volume.find(Path(kSecondRepo) / repo::kLogFolder);
+  if (!log) return from;
   std::set<std::pair<Lsn, Lsn>> chunks;
-  for (std::vector folders{shard.second_store->volume.find(Path(kSecondRepo) / repo::kLogFolder)};
-       !folders.empty();) {
-    const auto folder = folders.back();
-    folders.pop_back();
-    if (!folder) continue;
-    for (const auto& [name, entry] : folder->names) {
-      if (const auto chunk = repo::ChunkName::parse(name)) chunks.emplace(chunk->start, chunk->end);
-      folders.push_back(entry);
+  for (const auto& [stream_name, batches] : log->names) {
+    const auto stream = repo::StreamName::parse(stream_name);
+    if (!stream) continue;
+    for (const auto& batch : std::views::values(batches->names)) {
+      for (const auto& name : std::views::keys(batch->names)) {
+        if (const auto chunk = repo::ChunkName::parse(name))
+          chunks.emplace(chunk->start, std::min(chunk->end, end_of(stream->timeline, history)));
+      }
     }
   }
   for (const auto& [start, end] : chunks) {
@@ -40,7 +51,7 @@ void Watch::note(const Host& host, const NodeStatus& status) {
   archived_ = std::max(archived_, status.archived);
   if (!host.is(status.state) || !host.serves() || host.status->role_changes != status.role_changes) return;
   if (status.state == NodeState::kPrimary) note_absences(status.flushed);
-  if (status.log_start > host.status->log_start) check_deletion(host, status.log_start);
+  if (status.log_start > host.status->log_start) check_deletion(host, status);
 }
 
 // I9. A loss needs two more faults to show, so this notices far sooner than the clients would.
@@ -86,9 +97,10 @@ void Watch::note_absences(Lsn saved) {
   }
 }
 
-void Watch::check_deletion(const Host& by, Lsn log_start) {
+void Watch::check_deletion(const Host& by, const NodeStatus& status) {
+  const Lsn log_start = status.log_start;
   count("deletions of log");
-  if (log_start > archived_ && log_start > reach_in_second(shard_, archived_))
+  if (log_start > archived_ && log_start > reach_in_second(shard_, status.history, archived_))
     broken("log deleted", "{} has none before {}, but only {} is archived", by.machine.name, log_start,
            archived_);
   if (shard_.settings.standby_log_limit != 0) return;

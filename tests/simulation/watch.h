@@ -29,7 +29,7 @@ class Watch {
 
   void check_second_copy(const Host& host, const NodeStatus& status);
   void note_absences(Lsn saved);
-  void check_deletion(const Host& by, Lsn log_start);
+  void check_deletion(const Host& by, const NodeStatus& status);
 
   Shard& shard_;
   Lsn archived_;
