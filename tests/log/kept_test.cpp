@@ -5,6 +5,7 @@
 #include "log/kept/choice.h"
 #include "log/kept/pack.h"
 #include "runtime/fault.h"
+#include "support/sync_watch.h"
 
 namespace tideline {
 namespace {
@@ -124,6 +125,20 @@ struct MovedAway : testing::Test, RecordOwner {
   std::atomic<int> censuses = 0;
   LogNode node;
 };
+
+using Collection = MovedAway;
+
+// Otherwise a power cut could keep their removal, and lose the pack's name.
+TEST_F(Collection, SyncsAPacksNameBeforeItDiscardsTheOldFiles) {
+  std::atomic<int> packs = 0;
+  const SyncWatch watch("log.kept.before_install", "log.kept.before_discard",
+                        [&](const std::vector<Path>& synced) {
+                          ++packs;
+                          EXPECT_THAT(synced, testing::Contains(Path("log")));
+                        });
+  collect();
+  EXPECT_GT(packs, 0);
+}
 
 TEST_F(MovedAway, AFileThatWasMissingAtAStartCanBePutBack) {
   collect_without_a_file(true);

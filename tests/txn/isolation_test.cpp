@@ -215,5 +215,20 @@ TEST_F(IsolationTest, ASessionDependsOnTheCommitsItHasSeenAndNoOthers) {
   EXPECT_EQ(must(eraser.txn.commit()), commit);
 }
 
+TEST_F(IsolationTest, ABatchDependsOnTheCommitThatItOverwrites) {
+  node.clean_up();
+  node.storage.stop_saving();
+  Client eraser(node);
+  must(eraser.erase(table, "a"));
+  const Lsn commit = must(eraser.txn.commit());
+
+  Client writer(node);
+  const Snapshot snapshot = writer.statement();
+  ASSERT_LT(writer.txn.dependency(), commit);
+  const BatchWrite batch{BatchWrite::kInsert, "a", "mine"};
+  ASSERT_EQ(must(writer.txn.write_batch(snapshot, table, {&batch, 1})), 1);
+  EXPECT_EQ(writer.txn.dependency(), commit);
+}
+
 }  // namespace
 }  // namespace tideline::txn
