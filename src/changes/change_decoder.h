@@ -20,6 +20,7 @@ struct DecoderOptions {
   std::vector<std::string> publications;  // By the names that they had when each row was written.
   bool binary = false;
   bool messages = false;
+  bool only_own = false;  // Leaves out what subscriptions wrote.
   // Where the log will be fed from: restart_for(confirmed) of an earlier decoder, or for a new slot
   // txn::Database::start_of_open_notes(), asked before `confirmed` was chosen.
   Lsn restart;

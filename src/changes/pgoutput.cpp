@@ -1,6 +1,7 @@
 #include "changes/pgoutput.h"
 
 #include "changes/message.h"
+#include "changes/origin_note.h"
 #include "sql/system/transaction_functions.h"
 #include "sql/types/datetime.h"
 
@@ -87,6 +88,7 @@ void Pgoutput::send(NoteStream& notes, const Record& commit, const CommitPayload
   const auto xid = static_cast<std::uint32_t>(sql::xid8_of(txn::TransactionId{payload.transaction}));
   bool has_begun = false;
   while (const std::optional<NoteStream::Note> note = notes.next()) {
+    if (options_.only_own && note->bytes == bytes_of(kOriginNote)) return;
     if (!write(*note)) continue;
     if (note->bytes[0] == sql::kLoneMessageNote) {
       sink(commit.end, message_);

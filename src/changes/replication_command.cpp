@@ -149,7 +149,7 @@ CreateSlot parse_create(Words& words) {
   return command;
 }
 
-// No transaction is sent before its commit, and there are no origins or prepared transactions. So
+// No transaction is sent before its commit, and there are no prepared transactions. So
 // the options about those change nothing.
 void apply_option(StartReplication& command, const std::string& name, const std::string& value) {
   if (name == "publication_names") {
@@ -163,6 +163,7 @@ void apply_option(StartReplication& command, const std::string& name, const std:
     command.binary = flag(name, value);
   } else if (name == "origin") {
     if (sql::lowercase(value) != "any" && sql::lowercase(value) != "none") throw bad_value(name, value);
+    command.only_own = sql::lowercase(value) == "none";
   } else if (name == "messages") {
     command.messages = flag(name, value);
   } else if (name == "two_phase" || name == "streaming") {

@@ -36,6 +36,7 @@ struct StartReplication {
   std::vector<std::string> publications;
   bool binary = false;
   bool messages = false;
+  bool only_own = false;  // origin 'none'
 };
 
 using ReplicationCommand = std::variant<IdentifySystem, CreateSlot, AlterSlot, DropSlot, StartReplication>;

@@ -44,6 +44,7 @@ class StreamSender {
                  {.publications = command.publications,
                   .binary = command.binary,
                   .messages = command.messages,
+                  .only_own = command.only_own,
                   .restart = lease.slot().restart,
                   .confirmed = sent_}) {
     client_.copy_both_listen(std::bind_front(&StreamSender::hear_while_blocked, this));

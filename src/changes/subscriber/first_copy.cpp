@@ -73,7 +73,7 @@ class Copier {
     const std::string_view format = assignment_.subscription.binary ? " (FORMAT binary)" : "";
     const std::string columns = quoted_list(table.remote.columns);
     assignment_.show([&](sql::SubscriptionActivity& shown) { shown.copying.insert(oid); });
-    session.begin();
+    session.begin_applying();
     // Parts commit together, so two rows with one unique key would wait for each other for ever.
     if (table.pages > 0) session.run("SET LOCAL lock_timeout = '1min'");
     require_same_table(table);

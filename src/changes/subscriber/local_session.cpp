@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "changes/origin_note.h"
 #include "sql/catalog/partitions.h"
 #include "sql/exec/shared_session.h"
 
@@ -50,6 +51,12 @@ const sql::Table* LocalSession::find_table(const sql::Catalog& catalog,
 }
 
 void LocalSession::begin() { run("BEGIN"); }
+
+void LocalSession::begin_applying() {
+  begin();
+  must(runtime().transaction.claim_id());
+  must(runtime().transaction.note(bytes_of(kOriginNote), {}));
+}
 
 void LocalSession::hold_definition() {
   must(runtime().transaction.lock_table(subscription_.oid, txn::LockMode::kRead));

@@ -34,6 +34,8 @@ class LocalSession final : private sql::Client {
                                              const sql::Subscriber::TableName& name);
 
   void begin();
+  // For a transaction with the publisher's rows, which some consumers of this shard do not want.
+  void begin_applying();
   // Throws if the subscription has been changed or dropped, and keeps it as it is until the commit.
   void hold_definition();
   // Does that too. Gives what must be saved for the commit to last.

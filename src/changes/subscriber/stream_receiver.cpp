@@ -106,7 +106,7 @@ class StreamReceiver {
     open_commit_ = begin.commit;
     stored_.tail.start = begin.commit;
     stored_.tail.commit_time = begin.time;
-    if (!repeats_) session_.begin();
+    if (!repeats_) session_.begin_applying();
   }
 
   // A row's change, or a truncation.
