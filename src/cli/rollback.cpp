@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/restore.h"
+#include "cli/shard_kit.h"
 #include "cli/shard_link.h"
 #include "log/log.h"
 #include "node/admin/routes.h"
@@ -314,6 +315,7 @@ Result<> roll_back_running(const RollbackFlags& flags) {
              before.name, plan.target, leader.name);
   describe_outcome(*summary, leader.name, before, link.store().read(before.name).value_or(before));
   (void)std::fflush(stdout);
+  if (!flags.losses.members.empty()) TRY(remember_members(flags.shard, link));
   fmt::print("{} takes writes.\n", TRY(await_primary(link, leader.name)).primary()->member.name);
   return name_abandoned_histories(*repository,
                                   TRY(repo::ArchiveIndex::open_timeline(*repository, {}, {})).history());

@@ -61,6 +61,18 @@ def test_recovering_etcd_without_a_node_takes_it_out_of_the_operators_settings(m
     assert f"n3=127.0.0.1:{machines.port('n3') + 2}" not in (machines.kit / "shard.toml").read_text()
 
 
+def test_a_rollback_without_a_node_takes_it_out_of_the_operators_settings(machines):
+    machines.sql(Payments.TABLE)
+    machines.run("backup", "create")
+    machines.run("restore-point", "good")
+    lost = machines.standbys()[-1]
+    machines.power_off(lost)
+    done = machines.heard("rollback", "--to-name", "good", "--yes", "--without", lost)
+    assert done.returncode == 0, done.stderr
+    seeds = tomllib.loads((machines.kit / "shard.toml").read_text())["admin_seeds"]
+    assert {seed.partition("=")[0] for seed in seeds} == {"n1", "n2", "n3"} - {lost}
+
+
 def lose_n3_with_a_secret_of_its_own(folder, spawn):
     (folder / "own").touch(0o600)
     (folder / "own").write_text("t" * 64)
