@@ -1,0 +1,57 @@
+"""Open bugs in which the product does less than one page of the manual says."""
+
+from harness import connect, eventually, sql
+from known_issues import known_issue, shows_the_bug
+from messages import SYNC, Wire, parse, query
+from postgres import running_postgres
+
+
+@known_issue("pg_locks leaves out the locks of tables")
+def test_pg_locks_shows_a_locked_table(lone_node):
+    lone_node.sql("CREATE TABLE t (id int)")
+    with connect(lone_node.conninfo()) as session:
+        session.execute("LOCK t")
+        modes = session.execute("SELECT mode FROM pg_locks WHERE relation = 't'::regclass").fetchall()
+    with shows_the_bug():
+        assert modes == [("AccessExclusiveLock",)]
+
+
+@known_issue("plpgsql.variable_conflict is accepted and ignored")
+def test_variable_conflict_decides_an_ambiguous_name(lone_node):
+    lone_node.sql("CREATE TABLE t (id int)")
+    with Wire(lone_node.conninfo()) as session:
+        assert "E" not in dict(session.ask(query("SET plpgsql.variable_conflict = use_column")))
+        replies = dict(session.ask(query("DO 'DECLARE id int; BEGIN PERFORM id FROM t; END'")))
+    with shows_the_bug():
+        assert "E" not in replies
+
+
+@known_issue("FETCH cannot be prepared before its cursor exists")
+def test_a_fetch_can_be_prepared_first(lone_node):
+    with Wire(lone_node.conninfo()) as session:
+        replies = dict(session.ask(parse("next", "FETCH later") + SYNC))
+    with shows_the_bug():
+        assert "E" not in replies
+
+
+@known_issue("a first copy that was cut between its parts' commits needs an operator")
+def test_a_first_copy_goes_on_after_some_parts_were_committed(lone_node, folder):
+    shard, table = lone_node, "CREATE TABLE notes (body text)"
+    shard.run("cluster", "stop", "n1")
+    shard.run("cluster", "start", "n1", env={"TIDELINE_FAULTS": "subscription.parts_committed=fail@1"})
+    shard.primary()
+    shard.sql(table)
+
+    def outcome():
+        [(error,)] = shard.sql("SELECT last_error FROM pg_stat_subscription")
+        if "only a part" in (error or ""):
+            return "stopped"
+        return shard.sql("SELECT count(*) FROM notes") == [(20000,)] and "copied"
+
+    with running_postgres(folder / "publisher", "-c wal_level=logical") as publisher:
+        sql(publisher, f"{table}; INSERT INTO notes SELECT repeat('x', 1000) FROM generate_series(1, 20000)")
+        sql(publisher, "CREATE PUBLICATION feed FOR ALL TABLES")
+        shard.sql(f"CREATE SUBSCRIPTION s CONNECTION '{publisher}' PUBLICATION feed")
+        end = eventually("the copy ends or stops", outcome)
+    with shows_the_bug():
+        assert end == "copied"
