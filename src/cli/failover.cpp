@@ -57,8 +57,8 @@ Error refusal(const ShardLink& link, const Survey& survey, const Member& success
 void describe_loss(const Survey& survey, const Member& successor, const Json& plan, const Losses& losses) {
   note(fmt::format(
       "The best log within reach ends at {}, on {}. Saved writes past it may exist only on {}.\n"
-      "Making {} the primary loses those that are not archived, for good. Sequences leap by up to "
-      "ten million, and repeat numbers only if the lost log gave more.",
+      "Making {} the primary loses those that are not archived, for good. Sequences may give "
+      "their numbers again, if those lie beyond the leap of up to ten million that each now takes.",
       plan.at("log_end_lsn").get<std::string>(), plan.at("best_owner").get<std::string>(),
       fmt::join(plan.at("silent").get<Names>(), ", "), successor.name));
   if (!losses.members.empty()) {
