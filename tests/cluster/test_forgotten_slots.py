@@ -46,3 +46,21 @@ def test_a_younger_slot_does_not_hinder_a_read_only_copy(lone_node, tmp_path):
         "salvage", "t", "--to-name", "good", "--work-dir", tmp_path, "--port", free_ports()
     )
     assert [table["rows"] for table in found["tables"]] == [1]
+
+
+def test_a_standby_that_began_as_a_restore_brings_no_dropped_slot_back(new_shard):
+    shard = new_shard().up(settings=[STEADY])
+    create_slot(shard)
+    shard.run("backup", "create")
+    shard.run("cluster", "stop", "n3")
+    (shard.dir / "n3").rename(shard.dir / "old-disk")
+    shard.run("restore", "--into", shard.dir / "n3")
+    shard.run("cluster", "start", "n3", check=False)
+    eventually("it asks for a resync", lambda: "tideline resync" in shard.reason("n3"))
+    shard.run("resync", "n3")
+    shard.await_state("n3", "standby")
+    shard.sql("SELECT pg_drop_replication_slot('s')")
+    shard.await_replay()
+    eventually("it may lead", lambda: shard.node("n3")["trusted"])
+    shard.run("switchover", "--to", "n3")
+    assert shard.sql(SLOTS, node="n3") == []

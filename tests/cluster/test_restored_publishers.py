@@ -81,3 +81,12 @@ def test_a_publisher_that_merely_crashes_does_not(lone_node, source):
         crash(source)  # Its slot goes back to where it was last stored.
     catch_up(lone_node.conninfo(), source)
     assert lone_node.sql("SELECT id FROM t ORDER BY 1") == [(0,), (1,), (2,)]
+
+
+def test_nor_does_a_commit_that_has_no_time(lone_node, source):
+    subscribe(lone_node, source, PLAIN, "TABLE t", "WITH (enabled = false)")
+    sql(source, "SELECT pg_replication_origin_create('importer')")
+    sql(source, "SELECT pg_replication_origin_session_setup('importer'); INSERT INTO t VALUES (1)")
+    lone_node.sql("ALTER SUBSCRIPTION s ENABLE")
+    assert outcome(lone_node, source) == "caught up"
+    assert lone_node.sql("TABLE t") == [(1,)]

@@ -85,6 +85,24 @@ def test_outside_the_window_a_new_key_may_be_a_lost_rows(lone_node, tmp_path, am
     assert amount == 6 or lone_node.sql("TABLE t") == [(2, 5)]
 
 
+@pytest.mark.parametrize(
+    ("kind", "widen", "key"),
+    [
+        ("int", "ALTER TABLE t ALTER id TYPE bigint", "5000000000"),
+        ("varchar(1)", "ALTER TABLE t ALTER id TYPE text", "12"),
+        ("digit", "ALTER TYPE digit ADD VALUE '2'", "2"),
+    ],
+    ids=["integer", "text", "enum"],
+)
+def test_a_new_key_need_not_fit_the_old_type(lone_node, tmp_path, kind, widen, key):
+    schema = f"""CREATE TYPE digit AS ENUM ('1'); CREATE TABLE t (id {kind} PRIMARY KEY, amount int);
+        INSERT INTO t VALUES ('1', 5)"""
+    steps = f"BEGIN; {widen}; COMMIT; DELETE FROM t; INSERT INTO t VALUES ('{key}', 6)"
+    words = ["--work-dir", tmp_path, "--port", free_ports()]
+    assert "changed primary keys" in salvage_after(lone_node, schema, steps, *words)
+    assert lone_node.sql("SELECT amount FROM t ORDER BY 1") == [(5,), (6,)]
+
+
 def test_the_log_names_a_table_and_its_keys_after_rewrites(lone_node):
     lone_node.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE other (id int)")
     lone_node.sql("INSERT INTO other VALUES (1)")

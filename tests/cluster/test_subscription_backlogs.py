@@ -1,11 +1,11 @@
 """Changes bear the names and identities of their time, which need not be those of the subscription."""
 
 import pytest
-from harness import sql
-from test_subscription_set_ups import PLAIN, on_both, outcome, subscribe
-from test_subscriptions import catch_up
+from harness import connect, eventually, running_release, sql
 
 from tests.cluster import test_subscription_set_ups
+from tests.cluster.test_subscription_set_ups import PLAIN, on_both, outcome, subscribe
+from tests.cluster.test_subscriptions import catch_up
 
 BY_DAY = """CREATE TABLE t (id int NOT NULL, day int, note text) PARTITION BY LIST (day);
     CREATE TABLE t1 PARTITION OF t (PRIMARY KEY (id)) FOR VALUES IN (1);
@@ -48,6 +48,29 @@ def test_a_table_that_was_attached_before_the_first_copy_is_not_doubled(lone_nod
     lone_node.sql("ALTER SUBSCRIPTION s ENABLE")
     assert outcome(lone_node, source) == "caught up"
     assert lone_node.sql("SELECT id FROM t") == [(1,)]
+
+
+def test_nor_is_it_if_the_last_release_made_that_copy(new_shard, source):
+    with running_release("0.5.0"):
+        shard = new_shard().up(standbys=0)
+        subscribe(shard, source, f"{BY_DAY}; CREATE TABLE u (id int)", VIA_ROOT, "WITH (enabled = false)")
+        on_both(shard, source, "CREATE TABLE t2 (LIKE t1)")
+        sql(source, "INSERT INTO t2 VALUES (1, 2)")
+        on_both(shard, source, ATTACH)
+        obstacle = connect(shard.conninfo())
+        obstacle.execute("LOCK u")
+        shard.sql("ALTER SUBSCRIPTION s ENABLE")
+        eventually("one table is copied", lambda: shard.sql("TABLE t"))
+        shard.kill("n1")
+    shard.run("cluster", "up")
+    obstacle.close()
+    result = outcome(shard, source)
+    assert shard.sql("SELECT id FROM t") == [(1,)]
+    assert "may have brought already" in result
+    shard.sql(f"DROP TABLE t; {BY_DAY}; CREATE TABLE t2 (LIKE t1); {ATTACH}")
+    shard.sql("ALTER SUBSCRIPTION s REFRESH PUBLICATION")
+    catch_up(shard.conninfo(), source)
+    assert shard.sql("SELECT id FROM t") == [(1,)]
 
 
 @pytest.mark.parametrize("copies", [False, True])

@@ -32,6 +32,14 @@ SqlError moved(const TableName& from, const TableName& to) {
           "again, and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
 }
 
+SqlError perhaps_copied(const TableName& part, const TableName& whole) {
+  return SqlError(kNotInPrerequisiteState,
+                  "table {} has changes that the copy of {} may have brought already", quoted_name(part),
+                  quoted_name(whole))
+      .with_hint(
+          "Drop the second here, create it again, and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
+}
+
 }  // namespace
 
 std::optional<Lsn> Coverage::copied_at(const sql::Table* table) const {
@@ -39,6 +47,12 @@ std::optional<Lsn> Coverage::copied_at(const sql::Table* table) const {
   if (table == nullptr || !tables.contains(table->oid)) return std::nullopt;
   const auto copy = progress_.find(tables.at(table->oid).entry);
   return copy != progress_.end() ? copy->second.position : Lsn();
+}
+
+bool Coverage::has_unknown_sources(const sql::Table& table) const {
+  const auto copy = progress_.find(assignment_.subscription.tables.at(table.oid).entry);
+  return copy != progress_.end() && copy->second.sources.empty() &&
+         copy->second.position > progress_.at(sql::kStreamEntry).position;
 }
 
 Lsn Coverage::last_copy_from(sql::Oid source) const {
@@ -82,6 +96,8 @@ Coverage::Need Coverage::need_under_other_name(const incoming::Relation& relatio
                                        : sql::is_at_or_under(catalog, *heir, table->oid));
     if (!is_kin_here) {
       need.hindrance = moved(sent, name);
+    } else if (holds_all && has_unknown_sources(*heir)) {
+      need.hindrance = perhaps_copied(sent, name);
     } else if (need.from != Lsn::max() && need.from != from) {
       need.hindrance =
           SqlError(kNotInPrerequisiteState, "table {} has changes that only some of its partitions lack",

@@ -24,6 +24,8 @@ class Coverage {
  private:
   // Nothing unless it is in the subscription.
   [[nodiscard]] std::optional<Lsn> copied_at(const sql::Table* table) const;
+  // Whether its copy is ahead of the stream, and was made by 0.5.0, which did not note what it read.
+  [[nodiscard]] bool has_unknown_sources(const sql::Table& table) const;
   [[nodiscard]] Lsn last_copy_from(sql::Oid source) const;
   [[nodiscard]] Need need_under_other_name(const incoming::Relation& relation, const sql::Catalog& catalog,
                                            const sql::Table* table) const;

@@ -49,8 +49,9 @@ class MessageReader {
   decltype(Message::content) content() {
     switch (const char kind = number<char>()) {
       case 'B': {
-        const Begin begin{position(), number<std::int64_t>()};
-        in_.get_raw(sizeof(std::uint32_t));  // Its id.
+        Begin begin{position(), number<std::int64_t>()};
+        if (begin.time == 0) begin.time = 1;  // As from a session with a replication origin.
+        in_.get_raw(sizeof(std::uint32_t));   // Its id.
         return begin;
       }
       case 'C':

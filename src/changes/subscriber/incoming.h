@@ -15,7 +15,7 @@ struct Keepalive {
 };
 struct Begin {
   Lsn commit;
-  std::int64_t time = 0;
+  std::int64_t time = 0;  // Never zero, which in a StreamTail stands for no commit.
 };
 struct Commit {
   Lsn end;

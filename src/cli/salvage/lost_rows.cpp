@@ -261,12 +261,21 @@ class LostRows {
     for (int round = 0; !found; ++round) {
       const TextRows keys = TRY(present_.run(fmt::format("FETCH {} FROM keys", kKeysAtOnce)));
       if (keys.empty()) break;
-      const auto known = TRY(in_past(place).look_up(keys, "1"));
-      found = std::ranges::count(std::views::values(known), "") > 0 ||
-              (round == kMostNarrowRounds && !search_.condition.empty());
+      found = !TRY(had_all_keys(place, keys)) || (round == kMostNarrowRounds && !search_.condition.empty());
     }
     TRY(present_.run("CLOSE keys"));
     return found;
+  }
+
+  // These are today's, which the key's old type may refuse, or cut down to another key.
+  Result<bool> had_all_keys(const FoundRows& place, const TextRows& keys) {
+    TextRow tests;
+    for (const std::string& column : place.table.then.key)
+      tests.push_back(fmt::format("concat(t.{}) = k.k{}", column, tests.size()));
+    TRY(past_.run("SAVEPOINT probe"));
+    const auto known = in_past(place).look_up(keys, fmt::format("{}", fmt::join(tests, " AND ")));
+    TRY(past_.run("ROLLBACK TO probe; RELEASE probe"));
+    return known && std::ranges::all_of(*known, [](const auto& each) { return each.second == "t"; });
   }
 
   // TRUNCATE, even of one partition, cascades to whole tables, and so also to rows that referred to nothing.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/logging.h"
+#include "log/data_folder.h"
 #include "node/common/waiting.h"
 #include "node/config/repo_settings.h"
 #include "node/duties/mending.h"
@@ -264,6 +265,8 @@ Result<> join_shard(Storage& storage, Standing& standing, Links& links, const Re
   }
   standing.remember(record);
   const std::string& shard_id = record.id;
+  // The slots that a restore names are lost only to a new shard.
+  if (seeds_clone) TRY(remove_file(links.config.data_dir / data_folder::kGivenNumbers));
   if (found.shard_id.empty()) {
     TRY(storage.control().update([&](ControlState& state) {
       state.shard_id = shard_id;
