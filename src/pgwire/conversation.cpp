@@ -332,7 +332,7 @@ void Conversation::end(const Diagnostic& why) {
   link_.send_farewell({.severity = "FATAL",
                        .sqlstate = "08007",
                        .message = why.message,
-                       .detail = "The last commit was saved, and nothing was begun after it.",
+                       .detail = "The last commit was saved, and nothing after it.",
                        .hint = "Connect again."});
 }
 

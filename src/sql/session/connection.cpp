@@ -22,6 +22,18 @@ void set_tag(std::string_view command, std::uint64_t rows, std::string& tag) {
   tag.append(1, ' ').append(count.data(), count.size());
 }
 
+// Clients repeat a statement at these errors, which would also repeat what a procedure has committed.
+void forbid_blind_retry(Diagnostic& failure) {
+  constexpr std::array kRetried{"25006", "25P04", "40", "53", "55P03", "57"};
+  if (std::ranges::none_of(kRetried, [&](const char* start) { return failure.sqlstate.starts_with(start); }))
+    return;
+  if (!failure.detail.empty()) failure.detail += '\n';
+  failure.detail +=
+      fmt::format("The statement had already committed a write when it failed with {}.", failure.sqlstate);
+  failure.hint = "Find out how far it came before you repeat it.";
+  failure.sqlstate = failure.severity == "FATAL" ? "08007" : "40003";
+}
+
 }  // namespace
 
 Connection::Connection(Services& services, SharedStatements& statements, SlowLog& slow_log,
@@ -87,6 +99,8 @@ Diagnostic Connection::handle_failure(const SqlError& error, std::string_view ro
       (error.state == sqlstate::kAdminShutdown || error.state == sqlstate::kCannotConnectNow))
     diagnostic.severity = "FATAL";
   if (killed_.stop_requested()) diagnostic = terminated().to_diagnostic("FATAL");
+  if (committed_inside_ && (running_ || block_.state() == TransactionBlock::State::kImplicit))
+    forbid_blind_retry(diagnostic);
   if (running_) end_statement(diagnostic.sqlstate);
   abort_transaction();
   return diagnostic;

@@ -49,7 +49,7 @@ class Connection final : public Session {
   [[nodiscard]] Mailbox* mailbox() override;
   void take_notifications(const Mailbox::Deliver& deliver) override;
   [[nodiscard]] bool has_just_committed() const override {
-    return gate_.has_just_committed() || ended_with_own_commit();
+    return gate_.has_just_committed() || committed_inside_;
   }
   [[nodiscard]] bool holds_row_locks() const override { return runtime_.transaction.has_written(); }
   [[nodiscard]] bool last_answer_was_a_read() const override { return gate_.released_a_read(); }
