@@ -52,6 +52,30 @@ TEST_F(MixedCatalogTest, ANameThatHasPassedToAnother) {
   expect_retry(rate + "'SELECT 4'", "ALTER TABLE t ADD g int GENERATED ALWAYS AS (rate(a)) STORED");
 }
 
+TEST_F(MixedCatalogTest, ANameThatHasGainedAnotherMeaning) {
+  const std::string body = " RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1'";
+  given(R"(CREATE SCHEMA front; CREATE SCHEMA aside; CREATE TYPE e AS ENUM ('a'); CREATE TABLE k ();
+    CREATE FUNCTION rate(bigint))" +
+        body);
+  given(
+      "CREATE FUNCTION fee(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT rate($1)'; SET search_path = "
+      "front, public");
+  expect_retry("CREATE FUNCTION rate(int)" + body, "ALTER TABLE t ADD CHECK (fee(a) = 1)");
+  expect_retry("DROP FUNCTION rate(int); CREATE FUNCTION rate(int)" + body,
+               "ALTER TABLE t ADD g int GENERATED ALWAYS AS (fee(a)) STORED");
+  expect_retry("CREATE FUNCTION fee(smallint)" + body, "CREATE VIEW small AS SELECT fee(1::smallint)");
+  expect_retry("DROP FUNCTION rate(int); CREATE FUNCTION rate(int)" + body,
+               "CREATE VIEW rated AS SELECT rate(1)");
+  expect_retry("CREATE FUNCTION front.rate(int)" + body, "ALTER TABLE t ALTER a SET DEFAULT rate(1)");
+  expect_retry("CREATE TYPE front.e AS ENUM ('b')", "ALTER TABLE k ADD x e");
+  expect_retry("ALTER TABLE k RENAME TO old_k; CREATE TABLE k ()", "CREATE FUNCTION of_row(k)" + body);
+  expect_retry("CREATE TABLE front.k ()", "CREATE VIEW v AS SELECT 1 FROM k");
+
+  given("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT");
+  ASSERT_EQ(TestSession(node)("CREATE TEMP TABLE t (); CREATE TABLE aside.t ()"), "CREATE TABLE");
+  expect({{"CREATE VIEW unaffected AS SELECT a FROM t; COMMIT", "COMMIT"}});
+}
+
 TEST_F(MixedCatalogTest, AProcedureTakesItsSnapshotAfterItsLocks) {
   given("CREATE TABLE closed (LIKE t)");
   TestSession report(node);

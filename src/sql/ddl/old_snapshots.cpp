@@ -41,6 +41,24 @@ bool has_replaced_function(const Catalog& seen, const Catalog& newest) {
   });
 }
 
+bool bears(const Catalog& catalog, Oid oid, Oid schema, std::string_view name) {
+  const Object* object = find_object_with_oid(catalog, oid);
+  return object != nullptr && object->schema == schema && object->name == name;
+}
+
+bool has_newer_namesake(const Catalog& seen, const Catalog& newest, Oid schema, const Object& object) {
+  if (seen.routines.contains(object.oid)) {
+    const auto [first, end] = newest.routine_names.equal_range({schema, object.name});
+    return std::any_of(
+        first, end, [&](const auto& entry) { return !bears(seen, entry.second->oid, schema, object.name); });
+  }
+  const RelationName* relation = newest.find_name(schema, object.name);
+  const UserType* type = find_user_type(newest, schema, object.name);
+  const RelationName* relation_then = seen.find_name(schema, object.name);
+  return (relation != nullptr && (relation_then == nullptr || relation_then->oid != relation->oid)) ||
+         (type != nullptr && !bears(seen, type->oid, schema, object.name));
+}
+
 }  // namespace
 
 void require_same_partitions(const Catalog& seen, const Catalog& newest, Oid table,
@@ -73,6 +91,24 @@ void require_fitting_snapshot(const Catalog& seen, const Catalog& newest, const 
   if (!is_whole(seen) || !has_unique_names(seen) || std::ranges::any_of(relied_on, was_renamed) ||
       (std::ranges::any_of(changed, is_function_or_type) && has_dropped_index_with_calls(seen, newest)))
     throw definition_conflict();
+}
+
+void require_no_newer_namesakes(const Runtime& runtime, const Catalog& seen, const Catalog& newest,
+                                const std::set<Oid>& changed, const std::set<Oid>& relied_on) {
+  std::set<Oid> named = relied_on;
+  for (const Oid oid : changed) {
+    if (seen.views.contains(oid)) named.merge(seen.views.at(oid)->needs());
+    if (!seen.tables.contains(oid) || !seen.tables.at(oid)->calls_routines) continue;
+    for (const auto& [callee, routine] : seen.routines) named.insert(callee);  // A body may name any.
+  }
+  const std::vector<Oid> path = runtime.search_path(newest, false);
+  for (const Oid oid : named) {
+    const Object* object = find_object_with_oid(seen, oid);
+    if (object == nullptr || seen.schemas.contains(oid)) continue;
+    const auto has_one = [&](Oid schema) { return has_newer_namesake(seen, newest, schema, *object); };
+    const std::optional<Oid> home = find_schema(newest, schema_name(seen, object->schema));
+    if ((home && has_one(*home)) || std::ranges::any_of(path, has_one)) throw definition_conflict();
+  }
 }
 
 }  // namespace tideline::sql

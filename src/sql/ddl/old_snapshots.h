@@ -12,5 +12,9 @@ void require_same_partitions(const Catalog& seen, const Catalog& newest, Oid tab
 // After a statement. Both catalogs have its changes.
 void require_fitting_snapshot(const Catalog& seen, const Catalog& newest, const std::set<Oid>& changed,
                               const std::set<Oid>& relied_on);
+// Likewise, if a name that the statement may have looked up also belongs to an object that its snapshot
+// lacks.
+void require_no_newer_namesakes(const Runtime& runtime, const Catalog& seen, const Catalog& newest,
+                                const std::set<Oid>& changed, const std::set<Oid>& relied_on);
 
 }  // namespace tideline::sql

@@ -125,6 +125,7 @@ bool SchemaChange::relies_on_same_defaults(const Catalog& seen) {
 void SchemaChange::require_whole_snapshot() {
   (void)runtime.take_snapshot();
   require_fitting_snapshot(runtime.catalog(), catalog(), changed_, relied_on_);
+  require_no_newer_namesakes(runtime, runtime.catalog(), catalog(), changed_, relied_on_);
 }
 
 void SchemaChange::acquire(std::uint64_t number, txn::LockMode mode) {
@@ -264,8 +265,12 @@ void SchemaChange::rely_on(Oid schema_or_type) {
   if (schema_or_type < kFirstUserOid || !relied_on_.insert(schema_or_type).second) return;
   acquire(schema_or_type, txn::LockMode::kRead);
   const UserType* type = find_user_type(catalog(), schema_or_type);
-  if (find_object_with_oid(catalog(), schema_or_type) == nullptr && !catalog().name_of(schema_or_type))
+  if (find_object_with_oid(catalog(), schema_or_type) == nullptr && !catalog().name_of(schema_or_type)) {
+    // A retry may find a successor.
+    if (runtime.mode.repeatable() && runtime.catalog().version != catalog().version)
+      throw definition_conflict();
     throw SqlError(sqlstate::kUndefinedObject, "an object that this needs was dropped concurrently");
+  }
   if (type != nullptr) rely_on(type->base_domain);
 }
 
