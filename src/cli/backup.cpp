@@ -38,6 +38,7 @@ struct BackupFlags {
   std::string keep_monthly;
   std::string log_keep;
   bool release = false;
+  bool cold = false;
   bool last_is_lost = false;
   std::string pin;
   bool dry_run = false;
@@ -138,7 +139,7 @@ Result<> list(const BackupFlags& flags) {
       json["abandoned"] = backup.abandoned_by(seen.overview.history);
       json["cold"] = seen.is_cold(backup);
       for (const repo::Pin& pin : seen.pins) {
-        if (backup.start >= pin.from) json["pins"].push_back(pin.name());
+        if (pin.holds(backup)) json["pins"].push_back(pin.name());
       }
       if (const auto why = seen.why_broken(backup)) json.update({{"state", "failed"}, {"failure", *why}});
     }
@@ -158,7 +159,8 @@ Result<> unpin(const BackupFlags& flags) {
   const auto repository = TRY(open_repository(config));
   TRY(repository->connect({}));
   const auto id = repo::numbers_in<1>(flags.pin);
-  if (!id || !TRY(repo::release_pin(*repository, id->front(), interruption())))
+  const std::string other = flags.repo.url.empty() ? config.second_repo : "";
+  if (!id || !TRY(repo::release_pin(*repository, id->front(), interruption(), other)))
     return fail(ErrorCode::kNotFound, "there is no pin {}; see `backup list`", printable(flags.pin));
   flags.repo.announce("backup unpin", {{"pin", flags.pin}});
   fmt::print("Pin {} is released. The next expiry may take what it kept.\n", flags.pin);
@@ -181,7 +183,13 @@ Result<> keep(const BackupFlags& flags) {
   const std::string& id = flags.request.id;
   TRY(repo::check_backup_id(id));
   TRY(flags.repo.require_no_old_copy(*repository));
-  flags.repo.announce("backup keep", {{"id", id}, {"release", flags.release}});
+  flags.repo.announce("backup keep", {{"id", id}, {"release", flags.release}, {"cold", flags.cold}});
+  if (flags.cold) {
+    TRY(repo::set_cold(*repository, id, !flags.release, interruption()));
+    fmt::print("While {} lacks the folder of backup {}, that counts as {}.\n", config.repo, id,
+               flags.release ? "lost" : "cold");
+    return {};
+  }
   if (flags.release) {
     TRY(repo::release_backup(*repository, id, interruption()));
     fmt::print("Backup {} is no longer kept by hand in {}. The next expiry may take it.\n", id, config.repo);
@@ -470,11 +478,13 @@ void add_backup_commands(Command program) {
   Command keeping = backup.add("keep", "Keep a backup for good, also after its log has expired",
                                {"tideline backup keep 20270105T020000Z-scheduled"});
   keeping.option("ID", flags.request.id, "From `backup list`")
-      .flag("--release", flags.release, "Let it expire again");
+      .flag("--release", flags.release, "Let it expire again; with --cold, only take that word back")
+      .flag("--cold", flags.cold,
+            "Only say that you move its folder to cold storage, so that it is not lost");
   flags.repo.add_options(keeping);
   keeping.run([&flags] { return keep(flags); });
 
-  Command unpinning = backup.add("unpin", "Release the pin of a restore on demand that is gone for good",
+  Command unpinning = backup.add("unpin", "Release a pin, so that expiry may take what it keeps",
                                  {"tideline backup unpin 5f0c2a9e71b3d846 --repo /mnt/backups/ledger"});
   unpinning.option("PIN", flags.pin, "From `backup list`. A node that still needs it may never become whole");
   flags.repo.add_options(unpinning);

@@ -366,5 +366,33 @@ TEST(Backup, AHelperWhoseTaskStartsLateStillGetsAShare) {
   EXPECT_GT(shares, 0);
 }
 
+TEST(Backup, AHelperWhoseMountIsAwayLeavesItsShareToTheRunner) {
+  Shard shard;
+  shard.commit_many(400);
+  shard.archive_all();
+  const Path mount = shard.dir.path() / "mount";
+  std::filesystem::create_directory_symlink(shard.root(), mount);
+  RepositoryOptions place = shard.options;
+  place.url = mount;
+  BackupOptions options = kSmallPieces;
+  options.lease = 10ms;
+  options.patience = 24h;
+  const auto helper =
+      BackupRunner::create(must(Repository::open(place)), {.pages = &shard.first.cache->source()}, options);
+  (void)helper->help({}, {});  // It connects.
+  std::filesystem::remove(mount);
+  std::atomic<int> given_back = 0;
+  const auto ask = [&](const std::string&, ByteView share, const std::stop_token& stop) {
+    Result<Bytes> stored = helper->help(share, stop);
+    given_back += fails_with(stored, ErrorCode::kUnavailable) ? 1 : 0;
+    return stored;
+  };
+  const auto runner = BackupRunner::create(
+      shard.repository, {.pages = &shard.first.cache->source(), .ask_helper = ask}, kSmallPieces);
+  must(runner->start({.id = "shared", .helpers = {"helper"}}));
+  EXPECT_TRUE(eventually([&] { return must(runner->progress("shared")).phase == Phase::kComplete; }));
+  EXPECT_GT(given_back, 0);
+}
+
 }  // namespace
 }  // namespace tideline::repo

@@ -109,6 +109,7 @@ TEST_F(Incremental, ThatLacksAChangeFailsVerification) {
   ForgetfulSource source(shard.first.cache->source());
   back_up_from({.pages = &source});
   EXPECT_THAT(problems(), ElementsAre(HasSubstr("backups/child lacks the change to page")));
+  EXPECT_TRUE(shard.restores({}, end));
 }
 
 TEST_F(Incremental, OfAnEarlierReleaseGivesWayToTheLog) {

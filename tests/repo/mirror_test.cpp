@@ -431,5 +431,111 @@ TEST_F(TwoRepositories, TheSecondMayBeUnderObjectLock) {
   EXPECT_TRUE(second_restores("c"));
 }
 
+TEST_F(TwoRepositories, AKeptBackupThatIsLostIsCopiedAgainButNotAColdOne) {
+  add_second();
+  for (const char* id : {"a", "b", "c"}) take(shard, id);
+  must(catch_up());
+  for (const char* id : {"a", "b"}) must(keep_backup(*second, id, {}));
+  must(expire(*second, 1, false, {}));
+  must(set_cold(*second, "b", true, {}));
+  for (const char* id : {"a", "b"}) must(remove_tree(far / "backups" / id));
+  must(catch_up());
+  EXPECT_FALSE(path_exists(far / "backups/b"));
+  shard.repository = second;
+  EXPECT_TRUE(shard.restores({.backup = "a"}, shard.listed("a").end));
+}
+
+TEST_F(TwoRepositories, APinThatWaitsForANewOtherShowsAndCanBeReleased) {
+  add_second();
+  take(shard, "a");
+  take(shard, "b");
+  const auto unpin = [&] { must(release_pin(*first, must(list_pins(*first, {})).at(0).id, {})); };
+  unpin();
+  Keep keep(1);
+  keep.other = shard.root() / kIdentityKey / "in-no-folder";
+  const auto away = must(Repository::open({.url = *keep.other, .shard_id = shard.options.shard_id}));
+  EXPECT_FALSE(found_second(*first, *away, {}));
+  EXPECT_THAT(must(expire(*first, keep, true, {})).removed, IsEmpty());
+  unpin();
+  EXPECT_FALSE(found_second(*first, *away, {}));
+  EXPECT_THAT(ids_of(must(expire(*first, keep, true, {})).removed), ElementsAre("a"));
+}
+
+TEST_F(TwoRepositories, AReleasedPinComesBackWithTheLogAlone) {
+  add_second();
+  take(shard, "a");
+  must(catch_up());
+  Mirror mirror(first, second, shard.primary->log->history());
+  const auto is_pinned = [&] {
+    must(mirror.catch_up({}, {}));
+    return !must(list_pins(*first, {})).empty();
+  };
+  ASSERT_TRUE(is_pinned());
+  archiver.reset();
+  shard.commit_many(5);
+  shard.archive_all();
+  must(release_pin(*first, must(list_pins(*first, {})).front().id, {}));
+  EXPECT_FALSE(is_pinned());
+  start_archiver();
+  EXPECT_TRUE(eventually(is_pinned));
+}
+
+TEST_F(TwoRepositories, BothSpareAPossibleOriginalAndExpireTheRest) {
+  add_second();
+  const Lsn early = shard.commit_many(5);
+  take(shard, "a");
+  const Lsn last = shard.commit_many(5);
+  shard.archive_all();
+  must(catch_up());
+  archiver.reset();
+  shard.archiver.reset();
+  shard.first.crash();
+  shard.lead(shard.first);
+  must(pin_for_original(*first, shard.primary->log->history().newest().number, {}));
+  start_archiver();
+  for (const char* id : {"b", "c", "d"}) take(shard, id);
+  must(catch_up());
+  for (const auto& repository : {second, first}) {
+    shard.repository = repository;
+    const Expiry expiry = must(expire(*repository, 1, false, {}));
+    EXPECT_THAT(ids_of(expiry.removed), ElementsAre("b", "c"));
+    EXPECT_GT(expiry.log_objects_removed, 0U);
+    for (const Lsn target : {early, last}) EXPECT_TRUE(shard.restores({.lsn = target}, target));
+    EXPECT_THAT(must(Inspector().look(*repository, Lsn(), 1000, {})).losses.describe(), IsEmpty());
+  }
+  must(release_pin(*first, must(list_pins(*first, {})).front().id, {}));
+  must(catch_up());
+  for (const auto& repository : {second, first})
+    EXPECT_THAT(ids_of(must(expire(*repository, 1, false, {})).removed), ElementsAre("a"));
+}
+
+TEST_F(TwoRepositories, AnExpiryThatIsCutShortLeavesNoVersionBehind) {
+  if (Minio::shared() == nullptr) GTEST_SKIP() << "minio is not installed";
+  const std::string bucket = "cut-" + random_hex(4);
+  RepositoryOptions options = versioned_place(bucket, false);
+  add_second(options);
+  take(shard, "a");
+  take(shard, "b");
+  must(catch_up());
+  archiver.reset();
+  options.key = "the second one's own key";
+  {
+    // From the moment at which the plan is out of sight, no request gets through.
+    const ArmedFault killed("repo.s3.request", [&]() -> Result<> {
+      static thread_local bool looks = false;
+      if (std::exchange(looks, true)) return {};
+      const bool has_plan = must(second->store().has("backups/a/plan", {}));
+      looks = false;
+      return has_plan ? Result<>() : fail(ErrorCode::kStopped, "injected");
+    });
+    EXPECT_FALSE(expire(*must(Repository::open(options)), 1, false, {}));
+  }
+  must(expire(*second, 1, false, {}));
+  Blob versions;
+  must(must(S3Client::open(bucket, options.s3))
+           ->send({"GET", "", {{"versions", ""}, {"prefix", "backups/a/"}}}, versions, {}));
+  EXPECT_FALSE(versions.view().contains("<Version>"));
+}
+
 }  // namespace
 }  // namespace tideline::repo

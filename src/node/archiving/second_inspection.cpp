@@ -60,9 +60,14 @@ void SecondInspection::put_back(const repo::Inspection& seen, const std::stop_to
   repo::Repository& first = *links_.repo.repository();
   if (!links_.repo.second()->connect_to_write(stop)) return;
   const repo::ObjectCopy copy(first, *links_.repo.second(), leftover_for_copies(*links_.others), stop);
-  if (auto archive = repo::ArchiveIndex::open(first, seen.overview.history, stop)) {
+  auto source = repo::ArchiveIndex::open(first, seen.overview.history, stop);
+  auto target = repo::ArchiveIndex::open(*links_.repo.second(), seen.overview.history, stop);
+  if (source && target) {
+    Lsn floor = seen.log_needed_from;
+    for (const repo::ArchiveIndex::Stream& stream : target->streams())
+      floor = std::min(floor, stream.name.first);
     for (const repo::Gap& gap : seen.losses.gaps) {
-      if (!gap.cold) (void)copy.copy_log(*archive, gap.from, gap.to);
+      if (!gap.cold) (void)copy.copy_log(*source, *target, floor, gap);
     }
   }
   for (const auto& [id, why] : seen.losses.backups) (void)copy.copy_lost_pieces(id);

@@ -39,8 +39,9 @@ class Runner final : public BackupRunner {
     if (!connected_) TRY(repository_->connect_to_write(stop));
     connected_ = true;
     CopyCounters counters;
-    return PageCopy{*repository_->patient(options_.patience), source_, options_, counters}.run_share(share,
-                                                                                                     stop);
+    // The trouble may be this node's own. The one that runs the backup waits out an outage.
+    return PageCopy{*repository_->patient(options_.lease), source_, options_, counters}.run_share(share,
+                                                                                                  stop);
   }
 
   Result<BackupProgress> progress(const std::string& id) const override { return TRY(find(id))->progress(); }

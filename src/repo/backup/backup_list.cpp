@@ -100,7 +100,11 @@ Result<BackupInfo> entry_for(Repository& repository, const std::string& id, cons
 
 Result<> BackupInfo::require_in_place() const {
   if (!moved_away) return {};
-  return fail(ErrorCode::kCorrupt, "{}/{} {}", kBackupsFolder, id, kInColdStorage);
+  if (said_to_be_cold) return fail(ErrorCode::kCorrupt, "{}/{} {}", kBackupsFolder, id, kInColdStorage);
+  return fail(ErrorCode::kCorrupt,
+              "{0}/{1} is missing from the repository. If you moved it to cold storage, say so with "
+              "`tideline backup keep {1} --cold`",
+              kBackupsFolder, id);
 }
 
 std::vector<const BackupInfo*> listed_chain(const BackupInfo& backup,

@@ -33,11 +33,13 @@ struct BackupInfo {
   // If that is only out of reach, as for lack of a right. Nothing is then proven about the backup.
   std::optional<Error> refusal;
   bool kept_by_hand = false;
-  bool outlives_log = false;  // It is promised to restore only to its end mark.
-  bool may_be_cold = false;   // So is every backup that builds on it.
-  bool moved_away = false;    // Only its marks tell of it; see kept_marks.h.
+  bool outlives_log = false;     // It is promised to restore only to its end mark.
+  bool may_be_cold = false;      // So is every backup that builds on it.
+  bool moved_away = false;       // Only its marks tell of it; see kept_marks.h.
+  bool said_to_be_cold = false;  // By an operator. Nothing else tells a move from a loss.
 
-  // kCorrupt, and says_cold(), if it is moved away.
+  [[nodiscard]] bool is_lost() const { return moved_away && !said_to_be_cold; }
+  // kCorrupt if it is moved away. That says_cold() unless it is lost.
   [[nodiscard]] Result<> require_in_place() const;
   [[nodiscard]] bool scheduled() const { return id.contains(kScheduledSuffix); }
   // Whether it is complete, and its end mark is part of that history.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "repo/archive/archive_index.h"
+#include "repo/archive/pulse.h"
 #include "repo/backup/manifest.h"
 #include "repo/store/names.h"
 
@@ -71,6 +73,33 @@ Result<bool> has_expired(Repository& repository, const std::string& id, const st
          std::ranges::count(TRY(mark_names(repository, stop)), mark_name) == 0;
 }
 
+Result<bool> has_no_log_left(Repository& repository, const BackupInfo& backup, const std::stop_token& stop) {
+  Result<ArchiveIndex> archive = ArchiveIndex::open_timeline(repository, 0, stop);
+  if (archive && backup.abandoned_by(archive->history())) {
+    archive =
+        ArchiveIndex::open_timeline(repository, backup.timeline.number, stop, id_prefix_of(backup.timeline));
+    if (!archive && archive.error().code == ErrorCode::kNotFound) return true;
+  }
+  if (!archive) return is_about_contents(archive.error()) ? Result<bool>(false) : fail(archive.error());
+  const std::vector<Gap> gaps = TRY(archive->gaps(Lsn(backup.end.offset() - 1), backup.end));
+  return !gaps.empty() && !gaps.front().cold;
+}
+
+// While a reader ran, the expiry of 0.5.0 took a backup and its log, and left its only mark.
+Result<> drop_those_that_0_5_expired(Repository& repository, std::vector<BackupInfo>& backups,
+                                     const std::vector<std::string>& names, const std::stop_token& stop) {
+  for (BackupInfo& backup : backups) {
+    const auto is_its = [&](const std::string& name) {
+      return parse(name).value_or(MarkName()).id == backup.id;
+    };
+    if (backup.moved_away && backup.outlives_log && std::ranges::count_if(names, is_its) == 1 &&
+        TRY(has_no_log_left(repository, backup, stop)))
+      backup.id.clear();
+  }
+  std::erase_if(backups, [](const BackupInfo& backup) { return backup.id.empty(); });
+  return {};
+}
+
 }  // namespace
 
 std::string key_of(KeptMark mark, const BackupInfo& backup) {
@@ -108,14 +137,16 @@ std::vector<std::string> spent_marks(const std::vector<std::string>& names,
   std::vector<std::string> keys;
   for (const std::string& name : names) {
     const std::optional<MarkName> mark = parse(name);
-    if (mark && mark->outlives_log() && std::ranges::count(backups, mark->id, &BackupInfo::id) == 0)
+    if (mark && (mark->outlives_log() || mark->is(KeptMark::kCold)) &&
+        std::ranges::count(backups, mark->id, &BackupInfo::id) == 0)
       keys.push_back(fmt::format("{}/{}", kKeptFolder, name));
   }
   return keys;
 }
 
 Result<> apply_marks(Repository& repository, std::vector<BackupInfo>& backups, const std::stop_token& stop) {
-  for (const std::string& name : TRY(mark_names(repository, stop))) {
+  const std::vector<std::string> names = TRY(mark_names(repository, stop));
+  for (const std::string& name : names) {
     const std::optional<MarkName> mark = parse(name);
     if (!mark) continue;
     const bool was_complete = mark->is(KeptMark::kByHand) || mark->is(KeptMark::kOutlivesLog);
@@ -131,7 +162,9 @@ Result<> apply_marks(Repository& repository, std::vector<BackupInfo>& backups, c
     if (was_complete && is_unknown) TRY(recall(repository, name, *backup, stop));
     backup->kept_by_hand |= mark->is(KeptMark::kByHand);
     backup->outlives_log |= mark->outlives_log();
+    backup->said_to_be_cold |= mark->is(KeptMark::kCold);
   }
+  TRY(drop_those_that_0_5_expired(repository, backups, names, stop));
   for (BackupInfo& backup : backups) {
     backup.may_be_cold = backup.outlives_log;
     if (!backup.moved_away || backup.outlives_log) continue;

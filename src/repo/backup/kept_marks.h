@@ -11,7 +11,9 @@ namespace tideline::repo {
 enum class KeptMark : std::uint8_t {
   kByHand = 1,  // The backup's own folder says so too, so that no single loss releases it.
   kOutlivesLog = 2,
-  kWillOutliveLog = 3,  // The same for a copy that is on its way, and so not listed yet.
+  // Goes with that one, unless 0.5.0 stored it. Alone it lists no backup, and is for a copy on its way.
+  kWillOutliveLog = 3,
+  kCold = 4,  // An operator's word that its folder may be out of the repository.
 };
 
 [[nodiscard]] std::string key_of(KeptMark mark, const BackupInfo& backup);

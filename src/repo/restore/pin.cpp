@@ -10,6 +10,9 @@ namespace {
 constexpr const char* kPinsFolder = "pins";
 constexpr std::uint64_t kFirstIdForOther = 0x07E4'07E4'0700'0000;
 constexpr std::uint64_t kIdsForOther = 0x100'0000;
+constexpr std::uint64_t kIdOfOriginals = 0xB007'B007'0000'0000;  // Plus the timeline.
+constexpr std::uint64_t kIdsForOriginals = 0x1'0000'0000;
+constexpr std::string_view kBeforeNextOther = ", which is to be replaced by ";
 
 std::string holder_for(const std::string& other_url) { return "the other repository, " + other_url; }
 
@@ -36,7 +39,15 @@ Result<std::vector<Pin>> current_pins(Repository& repository, const std::stop_to
   return pins;
 }
 
-Result<> move_pin(Repository& repository, Lsn from, std::string_view holder, const std::stop_token& stop) {
+Result<> store_pin(Repository& repository, const Pin& pin, std::string_view holder,
+                   const std::stop_token& stop) {
+  Bytes contents;
+  Encoder(contents).put(wall_now()).put_raw(holder);
+  return repository.put(key_of(pin), contents, stop);
+}
+
+Result<> move_pin(Repository& repository, Lsn from, std::string holder, std::string_view next_other,
+                  const std::stop_token& stop) {
   Pin moved{kFirstIdForOther, from};
   std::vector<std::string> former;
   for (const Pin& pin : TRY(stored_pins(repository, stop))) {
@@ -44,9 +55,8 @@ Result<> move_pin(Repository& repository, Lsn from, std::string_view holder, con
     moved.id = std::max(moved.id, pin.id + 1);
     former.push_back(key_of(pin));
   }
-  Bytes contents;
-  Encoder(contents).put(wall_now()).put_raw(holder);
-  TRY(repository.put(key_of(moved), contents, stop));
+  if (!next_other.empty()) holder.append(kBeforeNextOther).append(next_other);
+  TRY(store_pin(repository, moved, holder, stop));
   TRY(repository.tidy(former, stop));
   return {};
 }
@@ -54,6 +64,14 @@ Result<> move_pin(Repository& repository, Lsn from, std::string_view holder, con
 }  // namespace
 
 bool Pin::is_for_other() const { return id >= kFirstIdForOther && id < kFirstIdForOther + kIdsForOther; }
+
+std::uint64_t Pin::timeline_in_doubt() const {
+  return id >= kIdOfOriginals && id < kIdOfOriginals + kIdsForOriginals ? id - kIdOfOriginals : 0;
+}
+
+bool Pin::holds(const BackupInfo& backup) const {
+  return timeline_in_doubt() != 0 ? backup.timeline.number < timeline_in_doubt() : backup.start >= from;
+}
 
 bool Pin::is_for(const std::string& other_url) const {
   return is_for_other() && holder == holder_for(other_url);
@@ -67,7 +85,38 @@ Result<std::vector<Pin>> named_pins(Repository& repository, const std::stop_toke
 
 Result<> move_pin_for_other(Repository& repository, Lsn from, const std::string& other_url,
                             const std::stop_token& stop) {
-  return move_pin(repository, from, holder_for(other_url), stop);
+  return move_pin(repository, from, holder_for(other_url), {}, stop);
+}
+
+Result<> await_other(Repository& repository, const std::string& other_url, const std::stop_token& stop) {
+  for (const Pin& pin : TRY(pins_and_releases(repository, stop))) {
+    if (!pin.is_for_other() || pin.holder.empty() || pin.is_for(other_url) || pin.next_other == other_url)
+      continue;
+    TRY(repository.connect_to_write(stop));
+    return move_pin(repository, pin.is_released() ? Lsn() : pin.from, pin.holder, other_url, stop);
+  }
+  return {};
+}
+
+Result<> pin_for_original(Repository& repository, std::uint64_t timeline, const std::stop_token& stop) {
+  // At position 0, so that 0.5.0 spares everything for it.
+  const Result<> placed =
+      store_pin(repository, {kIdOfOriginals + timeline}, "a possible original of this shard", stop);
+  return !placed && placed.error().code == ErrorCode::kExists ? Result<>() : placed;
+}
+
+Result<> copy_pins_for_originals(Repository& from, Repository& to, const std::stop_token& stop) {
+  const std::vector<Pin> held = TRY(stored_pins(to, stop));
+  const std::vector<Pin> wanted = TRY(stored_pins(from, stop));
+  for (const Pin& pin : wanted) {
+    if (pin.timeline_in_doubt() != 0 && std::ranges::count(held, pin.id, &Pin::id) == 0)
+      TRY(pin_for_original(to, pin.timeline_in_doubt(), stop));
+  }
+  for (const Pin& pin : held) {
+    if (pin.timeline_in_doubt() != 0 && std::ranges::count(wanted, pin.id, &Pin::id) == 0)
+      TRY(to.tidy(std::array{key_of(pin)}, stop));
+  }
+  return {};
 }
 
 Result<std::optional<Pin>> pin_for_other(Repository& repository, const std::string& other_url,
@@ -79,6 +128,12 @@ Result<std::optional<Pin>> pin_for_other(Repository& repository, const std::stri
 }
 
 std::string Pin::describe() const {
+  if (timeline_in_doubt() != 0) {
+    return fmt::format(
+        "{0} keeps all from before timeline {1}, which began after every machine had booted, as a copy of "
+        "them would. If this shard is no copy, run `tideline backup unpin {0}`",
+        name(), timeline_in_doubt());
+  }
   const std::string whose =
       holder.empty() ? "" : fmt::format(" for {}, since {}", holder, format_time(placed_at));
   return fmt::format("{} keeps all from {} on{}", name(), from, whose);
@@ -86,18 +141,17 @@ std::string Pin::describe() const {
 
 Result<> place_pin(Repository& repository, const PastMoment& moment, std::uint64_t id,
                    std::string_view holder, const std::stop_token& stop) {
-  Bytes contents;
-  Encoder(contents).put(wall_now()).put_raw(holder);
   TRY(repository.prepare(stop));
-  const std::string key = key_of({id, moment.needs_from});
-  const Result<> placed = repository.put(key, contents, stop);
+  const Pin pin{id, moment.needs_from};
+  const Result<> placed = store_pin(repository, pin, holder, stop);
   if (!placed && placed.error().code != ErrorCode::kExists) return placed;
   Result<> present = moment.require_backups(repository, stop);
-  if (placed && !present) (void)repository.remove(key, stop);
+  if (placed && !present) (void)repository.remove(key_of(pin), stop);
   return present;
 }
 
-Result<bool> release_pin(Repository& repository, std::uint64_t id, const std::stop_token& stop) {
+Result<bool> release_pin(Repository& repository, std::uint64_t id, const std::stop_token& stop,
+                         const std::string& other_url) {
   const auto is_meant = [&](const Pin& pin) {
     return pin.id == id || (pin.is_for_other() && Pin{id}.is_for_other());
   };
@@ -115,10 +169,11 @@ Result<bool> release_pin(Repository& repository, std::uint64_t id, const std::st
     return true;
   }
   TRY(repository.prepare(stop));
-  Result<> noted = move_pin(repository, Lsn::max(), pin->holder, stop);
+  const std::string& next = other_url.empty() || pin->is_for(other_url) ? pin->next_other : other_url;
+  Result<> noted = move_pin(repository, Lsn::max(), pin->holder, next, stop);
   if (!noted && noted.error().code == ErrorCode::kDiskFull) {
     TRY(remove());  // This is the remedy for a full repository.
-    noted = move_pin(repository, Lsn::max(), pin->holder, stop);
+    noted = move_pin(repository, Lsn::max(), pin->holder, next, stop);
   }
   if (!noted && noted.error().code != ErrorCode::kDiskFull) return fail(noted.error());
   return true;
@@ -138,7 +193,9 @@ Result<std::vector<Pin>> pins_and_releases(Repository& repository, const std::st
     if (!contents) return fail(contents.error());
     Decoder in(*contents);
     pin.placed_at = in.get<WallTime>();
-    pin.holder = in.rest();
+    const std::string_view text = in.rest();
+    pin.holder = text.substr(0, text.find(kBeforeNextOther));
+    if (pin.holder != text) pin.next_other = text.substr(pin.holder.size() + kBeforeNextOther.size());
   }
   return pins;
 }

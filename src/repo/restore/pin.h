@@ -2,6 +2,7 @@
 // never lapses, since that node may be down for long and still hold saved writes.
 #pragma once
 
+#include "repo/backup/backup_list.h"
 #include "repo/restore/past_moment.h"
 
 namespace tideline::repo {
@@ -12,7 +13,12 @@ struct Pin {
   Lsn from;
   std::string holder;  // For people. Empty if the object cannot be read, which holds all the same.
   WallTime placed_at{};
+  std::string next_other;  // The URL that has replaced the holder's, while no repository is begun there.
 
+  [[nodiscard]] bool holds(const BackupInfo& backup) const;
+  // Not zero for the pin of a possible original. In place of log from a position on, that holds the backups
+  // and the log of all timelines before this one.
+  [[nodiscard]] std::uint64_t timeline_in_doubt() const;
   // Whether it stands for what the shard's other repository lacks.
   [[nodiscard]] bool is_for_other() const;
   [[nodiscard]] bool is_for(const std::string& other_url) const;
@@ -33,8 +39,17 @@ struct Pin {
 // Nothing unless it was placed for that URL. It may be released.
 [[nodiscard]] Result<std::optional<Pin>> pin_for_other(Repository& repository, const std::string& other_url,
                                                        const std::stop_token& stop);
-// False if there was none.
-[[nodiscard]] Result<bool> release_pin(Repository& repository, std::uint64_t id, const std::stop_token& stop);
+// For another repository that cannot be begun yet. A release of the former one's pin no longer counts.
+[[nodiscard]] Result<> await_other(Repository& repository, const std::string& other_url,
+                                   const std::stop_token& stop);
+// For a timeline that may be a copy's. It may be repeated.
+[[nodiscard]] Result<> pin_for_original(Repository& repository, std::uint64_t timeline,
+                                        const std::stop_token& stop);
+// Gives `to` just those pins for an original that `from` has.
+[[nodiscard]] Result<> copy_pins_for_originals(Repository& from, Repository& to, const std::stop_token& stop);
+// False if there was none. `other_url` is that of the shard's other repository, if the caller knows it.
+[[nodiscard]] Result<bool> release_pin(Repository& repository, std::uint64_t id, const std::stop_token& stop,
+                                       const std::string& other_url = {});
 // The first gives only what their names say.
 [[nodiscard]] Result<std::vector<Pin>> named_pins(Repository& repository, const std::stop_token& stop);
 [[nodiscard]] Result<std::vector<Pin>> list_pins(Repository& repository, const std::stop_token& stop);

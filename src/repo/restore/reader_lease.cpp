@@ -106,7 +106,8 @@ Result<std::optional<Lsn>> held_by_readers(Repository& repository, bool tidy, co
   }
   // After the leases, since a restore places its pin before it drops its lease.
   for (const Pin& pin : TRY(named_pins(repository, stop))) {
-    if (!pin.is_for_other()) held = std::min(held.value_or(Lsn::max()), pin.from);
+    if (!pin.is_for_other() && pin.timeline_in_doubt() == 0)
+      held = std::min(held.value_or(Lsn::max()), pin.from);
   }
   return held;
 }

@@ -28,8 +28,8 @@ class Planner {
 
   Result<RestorePlan> run() {
     plan_.archive_history = archive_.history();
-    damaged_ =
-        TRY(still_damaged(repository_, damaged_objects(TRY(read_findings(repository_, stop_))), stop_));
+    findings_ = TRY(read_findings(repository_, stop_));
+    damaged_ = TRY(still_damaged(repository_, damaged_objects(findings_), stop_));
     archive_.distrust(damaged_);
     if (target_.name || target_.time)
       objects_unseen_ = !TRY(log_.find_lost_landmarks(quick_ ? kBatchesInAQuickSearch : kAnyNumber));
@@ -242,6 +242,15 @@ class Planner {
     return {};
   }
 
+  // No restore notices a change that an incremental lacks, and the finding does not say which one it was.
+  Result<> require_no_doubt(const BackupInfo& backup) const {
+    for (const Finding& finding : findings_) {
+      if (finding.check.kind != Check::Kind::kIncrementals || backup.parent.empty()) continue;
+      return fail(ErrorCode::kCorrupt, "an incremental lacks a change, as {} says", finding.report);
+    }
+    return {};
+  }
+
   // None, if the archive alone will do.
   Result<> choose_backups() {
     if (!target_.backup.empty()) return use_backup(*TRY(named_backup()));
@@ -252,7 +261,8 @@ class Planner {
       if (!usable(backup)) continue;
       earliest = std::min(earliest.value_or(Lsn::max()), backup.end);
       if (backup.end > plan_.target) continue;
-      const Result<> used = use_backup(backup);
+      Result<> used = require_no_doubt(backup);
+      if (used) used = use_backup(backup);
       if (used || !is_about_contents(used.error())) return used;
       plan_.warnings.push_back(fmt::format("passed over backup {}: {}", backup.id, used.error().message));
       if (!loss) loss = used.error();
@@ -287,6 +297,7 @@ class Planner {
   const Lsn end_ = log_.end();
   const std::stop_token stop_;
   RestorePlan plan_;
+  std::vector<Finding> findings_;
   std::set<std::string> damaged_;  // As verifications found.
   bool objects_unseen_ = false;
 };

@@ -52,7 +52,7 @@ Lsn place_on(const History& history, const Pin& pin, const std::vector<BackupInf
 
 bool is_for_a_former_other(const Pin& pin, const Keep& keep) {
   if (!keep.other || !pin.is_for_other() || pin.is_for(*keep.other)) return false;
-  return !pin.is_released() || !keep.other->empty();
+  return !pin.is_released() || (!keep.other->empty() && pin.next_other != keep.other);
 }
 
 class Expirer {
@@ -76,6 +76,9 @@ class Expirer {
     }
     TRY(fault_point("expire.before_marks"));
     TRY(mark_those_that_outlive_log());
+    // A process learns by its first removal that the bucket has versions. If it ends then, those stay for
+    // good.
+    if (repository_.is_s3() && !dry_run_) (void)repository_.remove("trial-of-expiry", stop_);
     TRY(condemn(doomed));
     TRY(fault_point("expire.after_marks"));
     // A reader that this misses will see that the plans are gone.
@@ -227,7 +230,7 @@ class Expirer {
     return nullptr;
   }
 
-  // By hand or by month, with those that they build on.
+  // By hand, by month or for a possible original, with those that they build on.
   Result<std::set<std::string>> kept_for_long(const std::vector<BackupInfo>& backups, std::size_t months,
                                               ArchiveIndex& archive, const KnownDamage& damage) {
     std::set<std::string> ids;
@@ -237,6 +240,8 @@ class Expirer {
     for (const BackupInfo& backup : backups) {
       // Without its manifest, nothing says of which month it is.
       if (backup.kept_by_hand || (backup.outlives_log && backup.damaged && !backup.ended_at)) add(backup);
+      const bool was_complete = backup.state == BackupState::kComplete || backup.damaged;
+      if (was_complete && backup.timeline.number < first_own_timeline_) add(backup);
     }
     for (const auto& [month, candidates] : last_months(backups, months)) {
       std::size_t sound = 0;
@@ -256,7 +261,8 @@ class Expirer {
   Result<> mark_those_that_outlive_log() {
     if (dry_run_) return {};
     for (const BackupInfo& backup : std::exchange(unmarked_, {})) {
-      const Result<> marked = store_mark(repository_, KeptMark::kOutlivesLog, backup, stop_);
+      Result<> marked = store_mark(repository_, KeptMark::kOutlivesLog, backup, stop_);
+      if (marked) marked = store_mark(repository_, KeptMark::kWillOutliveLog, backup, stop_);
       if (!lacks_room(marked)) TRY(marked);
       if (!marked) unmarked_.push_back(backup);
     }
@@ -279,6 +285,11 @@ class Expirer {
     if (oldest_kept != nullptr) oldest_kept = with_log == nullptr ? nullptr : std::min(oldest_kept, with_log);
     held_ = TRY(held_by_readers(repository_, !dry_run_, stop_)).value_or(Lsn::max());
     std::vector<Pin> pins = TRY(pins_and_releases(repository_, stop_));
+    for (const Pin& pin : pins | std::views::filter(&Pin::timeline_in_doubt)) {
+      first_own_timeline_ = std::max(first_own_timeline_, pin.timeline_in_doubt());
+      expiry_.spared.push_back("pin " + pin.describe());
+    }
+    std::erase_if(pins, std::mem_fn(&Pin::timeline_in_doubt));
     for (Pin& pin : pins)
       pin.from = is_for_a_former_other(pin, keep) ? Lsn() : place_on(archive.history(), pin, earlier);
     Lsn spared_from = held_;
@@ -434,7 +445,7 @@ class Expirer {
     }
     TRY(remove_runs(cut));
     for (const ArchiveIndex::Stream& stream : std::views::reverse(archive.streams())) {
-      if (stream.name.first >= cut) continue;
+      if (stream.name.first >= cut || stream.name.timeline.number < first_own_timeline_) continue;
       // The newest one's history says which timeline is the last.
       const bool needed = &stream == &archive.streams().front() || stream.usable_end >= cut;
       if (!TRY(remove_chunks(archive, stream, cut)) || needed) continue;
@@ -445,7 +456,7 @@ class Expirer {
       }
     }
     const auto first_kept = TRY(archive.covering(cut == Lsn() ? cut : Lsn(cut.offset() - 1)));
-    if (dry_run_ || cut == Lsn()) return {};
+    if (dry_run_ || cut == Lsn() || first_own_timeline_ != 0) return {};
     return Landmarks::remove_before(repository_, first_kept ? first_kept->start : cut,
                                     first_kept ? first_kept->latest : WallTime(), stop_);
   }
@@ -502,6 +513,8 @@ class Expirer {
   Lsn archived_;
   std::set<std::string> listed_;
   Lsn held_;  // By readers.
+  std::uint64_t first_own_timeline_ =
+      0;  // Earlier ones may be those of an original, of which this shard is a copy.
   // Of the backups that outlive the log.
   struct OwnLog {
     Lsn from;

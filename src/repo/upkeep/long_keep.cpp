@@ -44,6 +44,19 @@ Result<> release_backup(Repository& repository, const std::string& id, const std
               repository.url());
 }
 
+Result<> set_cold(Repository& repository, const std::string& id, bool is_cold, const std::stop_token& stop) {
+  TRY(check_backup_id(id));
+  TRY(repository.connect_to_write(stop));
+  for (const BackupInfo& backup : TRY(list_backups(repository, stop))) {
+    if (backup.id != id) continue;
+    if (!is_cold) return remove_mark(repository, KeptMark::kCold, backup, stop);
+    if (backup.may_be_cold) return store_mark(repository, KeptMark::kCold, backup, stop);
+    return fail(ErrorCode::kInvalid,
+                "backup {}, or one that builds on it, does not outlive the log yet; leave it in place", id);
+  }
+  return fail(ErrorCode::kNotFound, "{} has no backup {}; see `backup list`", repository.url(), id);
+}
+
 std::chrono::year_month month_of(const BackupInfo& backup) {
   const std::chrono::year_month_day day(std::chrono::floor<std::chrono::days>(backup.started_at));
   return day.year() / day.month();

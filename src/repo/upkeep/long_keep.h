@@ -10,6 +10,9 @@ namespace tideline::repo {
 // Makes every expiry spare a complete backup, those that it builds on, and the log up to their end marks.
 [[nodiscard]] Result<BackupInfo> keep_backup(Repository& repository, const std::string& id,
                                              const std::stop_token& stop);
+// An operator's word that the backup's folder is moved to cold storage, or that it no longer is.
+[[nodiscard]] Result<> set_cold(Repository& repository, const std::string& id, bool is_cold,
+                                const std::stop_token& stop);
 [[nodiscard]] Result<> release_backup(Repository& repository, const std::string& id,
                                       const std::stop_token& stop);
 

@@ -33,8 +33,9 @@ class Round {
         copy_(source, *target_, options.leftover, stop) {}
 
   // Whether nothing is left to wait for.
-  Result<bool> run(bool is_first) {
+  Result<bool> run(bool is_first, std::optional<Lsn>& end_at_release) {
     TRY(look());
+    if (options_.months) TRY(copy_pins_for_originals(source_, *target_, stop_));
     if (is_first) TRY(note(tell_of_abandoned()));
     TRY(Landmarks::copy_times(source_, *target_, history_, stop_));
     if (end_ == Lsn()) return false;
@@ -54,12 +55,12 @@ class Round {
       const bool wanted = backup.restorable_on(history_)
                               ? is_due(backup, from) || old.contains(backup.id) || &backup == basis_
                               : backup.kept_by_hand && backup.abandoned_by(history_);
-      if (wanted && twin_of(backup) == nullptr) lacking.push_back(&backup);
+      if ((wanted || target_has_lost(backup)) && twin_of(backup) == nullptr) lacking.push_back(&backup);
     }
     // Years of old ones must not hold up those that restore the present.
     std::ranges::stable_partition(lacking, [&](const BackupInfo* backup) { return is_due(*backup, from); });
     tell(lacking);
-    for (const Gap& gap : TRY(lost_between(*target_log_, from, end_))) TRY(note(copy_log(gap.from, gap.to)));
+    for (const Gap& gap : TRY(lost_between(*target_log_, from, end_))) TRY(note(copy_log(gap)));
 
     const bool lacked_none = lacking.empty();  // Else another round is to find the copies there.
     Lsn needed = Lsn::max();
@@ -83,8 +84,13 @@ class Round {
       if (backup.restorable_on(history_) && backup.end <= end_) reached = std::max(reached, *backup.start);
     }
     // One that was released comes back only once the target has caught up.
-    if (const Lsn place = std::min(needed, reached); is_released ? needed == Lsn::max() : place != passed)
+    if (is_released) {
+      if (!end_at_release) end_at_release = TRY(TRY(ArchiveIndex::open(source_, history_, stop_)).end());
+      if (needed != Lsn::max() || end_ < end_at_release) return false;
+    }
+    if (const Lsn place = std::min(needed, reached); is_released || place != passed)
       TRY(move_pin_for_other(source_, place, target_->url(), stop_));
+    end_at_release.reset();
     // One that is just starting has no position yet.
     const auto has_ended = [](const BackupInfo& backup) { return backup.ended_at.has_value(); };
     return lacked_none && needed == Lsn::max() && std::ranges::all_of(backups_, has_ended);
@@ -137,9 +143,15 @@ class Round {
   [[nodiscard]] const BackupInfo* twin_of(const BackupInfo& backup) const {
     const auto twin = std::ranges::find_if(held_, [&](const BackupInfo& other) {
       return other.id == backup.id && other.state == BackupState::kComplete && other.start == backup.start &&
-             other.started_at == backup.started_at;
+             other.started_at == backup.started_at && !other.is_lost();
     });
     return twin == held_.end() ? nullptr : &*twin;
+  }
+
+  [[nodiscard]] bool target_has_lost(const BackupInfo& backup) const {
+    return backup.state == BackupState::kComplete && std::ranges::any_of(held_, [&](const BackupInfo& other) {
+             return other.id == backup.id && other.started_at == backup.started_at && other.is_lost();
+           });
   }
 
   // A rollback can abandon every backup that the target has. Its log then leads on from none, until it gets
@@ -200,10 +212,8 @@ class Round {
     return archive.history();
   }
 
-  Result<> copy_log(Lsn from, Lsn to) {
-    // The chunks' streams may begin earlier than the target's own, and nothing is lost for that.
-    TRY(target_log_->record_expiry(floor_));
-    TRY(copy_.copy_log(*source_log_, from, to));
+  Result<> copy_log(const Gap& gap) {
+    TRY(copy_.copy_log(*source_log_, *target_log_, floor_, gap));
     target_log_ = TRY(ArchiveIndex::open(*target_, source_log_->history(), stop_));
     return {};
   }
@@ -238,7 +248,7 @@ class Round {
     const Lsn before(std::max<std::uint64_t>(start.offset(), 1) - 1);
     TRY(open_logs(TRY(history_of(backup))));
     const Lsn until = &backup == basis_ ? std::max(backup.end, floor_) : backup.end;
-    for (const Gap& gap : TRY(target_log_->gaps(before, until))) TRY(copy_log(gap.from, gap.to));
+    for (const Gap& gap : TRY(target_log_->gaps(before, until))) TRY(copy_log(gap));
     TRY(target_log_->require(start, until));
     const bool outlives_log = &backup != basis_ && (start < floor_ || backup.abandoned_by(history_));
     if (outlives_log) TRY(store_mark(*target_, KeptMark::kWillOutliveLog, backup, stop_));
@@ -275,6 +285,22 @@ class Round {
   Result<> trouble_;
 };
 
+Result<> find_or_begin(Repository& first, Repository& second, const std::stop_token& stop) {
+  const Result<> found = second.connect(stop);
+  if (found || found.error().code != ErrorCode::kNotFound) return found;
+  const auto may_be_for_it = [&](const Pin& pin) {
+    return pin.is_for(second.url()) || (pin.is_for_other() && pin.holder.empty());
+  };
+  if (std::ranges::any_of(TRY(pins_and_releases(first, stop)), may_be_for_it)) {
+    return fail(ErrorCode::kNotFound, "{}, or begin a new one with `tideline backup init --second`",
+                found.error().message);
+  }
+  TRY(require_key_for_new_second(first.is_encrypted(), second.is_encrypted()));
+  TRY(first.connect_to_write(stop));
+  TRY(second.create(stop));
+  return move_pin_for_other(first, Lsn(), second.url(), stop);
+}
+
 }  // namespace
 
 Result<> Mirror::catch_up(const Options& options, const std::stop_token& stop) {
@@ -282,10 +308,11 @@ Result<> Mirror::catch_up(const Options& options, const std::stop_token& stop) {
   std::ranges::move(TRY(mark_names(*source_, stop)), std::back_inserter(names));
   // An old copy may have taken the target's place.
   std::ranges::move(TRY(list_backup_ids(*target_, stop)), std::back_inserter(names));
+  for (const Pin& pin : TRY(named_pins(*source_, stop))) names.push_back(pin.name());
   if (names == settled_ && now() < settled_until_) return last_;
   settled_.reset();
   Round round(*source_, target_, history_, options, stop);
-  const bool is_done = TRY(round.run(!has_told_of_abandoned_));
+  const bool is_done = TRY(round.run(!has_told_of_abandoned_, end_at_release_));
   has_told_of_abandoned_ = true;
   settled_until_ =
       now() + (is_done ? kLongestRest : std::min<Duration>(kRestForEachName * std::ssize(names), 1min));
@@ -312,19 +339,9 @@ Result<> require_key_for_new_second(bool first_has_key, bool second_has_key) {
 }
 
 Result<> found_second(Repository& first, Repository& second, const std::stop_token& stop) {
-  const Result<> found = second.connect(stop);
-  if (found || found.error().code != ErrorCode::kNotFound) return found;
-  const auto may_be_for_it = [&](const Pin& pin) {
-    return pin.is_for(second.url()) || (pin.is_for_other() && pin.holder.empty());
-  };
-  if (std::ranges::any_of(TRY(pins_and_releases(first, stop)), may_be_for_it)) {
-    return fail(ErrorCode::kNotFound, "{}, or begin a new one with `tideline backup init --second`",
-                found.error().message);
-  }
-  TRY(require_key_for_new_second(first.is_encrypted(), second.is_encrypted()));
-  TRY(first.connect_to_write(stop));
-  TRY(second.create(stop));
-  return move_pin_for_other(first, Lsn(), second.url(), stop);
+  Result<> found = find_or_begin(first, second, stop);
+  if (!found) (void)await_other(first, second.url(), stop);  // The caller tries again.
+  return found;
 }
 
 }  // namespace tideline::repo

@@ -22,7 +22,7 @@ class Mirror {
   Mirror(std::shared_ptr<Repository> source, std::shared_ptr<Repository> target, History history)
       : source_(std::move(source)), target_(std::move(target)), history_(std::move(history)) {}
 
-  // Does what can be done now, and costs three listings if nothing has changed. A backup waits for its log.
+  // Does what can be done now, and costs four listings if nothing has changed. A backup waits for its log.
   // One that cannot be copied is the error, but holds up no other.
   [[nodiscard]] Result<> catch_up(const Options& options, const std::stop_token& stop);
 
@@ -30,9 +30,11 @@ class Mirror {
   const std::shared_ptr<Repository> source_;
   const std::shared_ptr<Repository> target_;
   const History history_;
-  std::optional<std::vector<std::string>> settled_;  // The backups' and marks' names at the last round.
+  std::optional<std::vector<std::string>>
+      settled_;  // The names of backups, marks and pins at the last round.
   Instant settled_until_;
   Result<> last_;
+  std::optional<Lsn> end_at_release_;  // Of the source's log, when its pin was first seen to be released.
   bool has_told_of_abandoned_ = false;
 };
 

@@ -46,12 +46,14 @@ Result<> ObjectCopy::copy_all(const std::vector<std::string>& keys) const {
   });
 }
 
-Result<> ObjectCopy::copy_log(ArchiveIndex& source, Lsn from, Lsn to) const {
+Result<> ObjectCopy::copy_log(ArchiveIndex& source, ArchiveIndex& target, Lsn floor, const Gap& gap) const {
+  // The chunks' streams may begin earlier than the target's own, and nothing is lost for that.
+  TRY(target.record_expiry(floor));
   std::set<std::string> histories;
   std::vector<std::string> keys;
-  while (from < to) {
-    const auto chunk = TRY(source.at_or_after(from, to));
-    if (!chunk || chunk->start >= to) break;
+  for (Lsn from = gap.from; from < gap.to;) {
+    const auto chunk = TRY(source.at_or_after(from, gap.to));
+    if (!chunk || chunk->start >= gap.to) break;
     for (const ArchiveIndex::Stream& stream : source.streams()) {
       const std::string history = stream.name.history_key();
       if (chunk->key.starts_with(stream.name.folder()) && histories.insert(history).second)

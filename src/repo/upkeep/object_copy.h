@@ -13,8 +13,10 @@ class ObjectCopy {
   ObjectCopy(Repository& from, Repository& to, std::shared_ptr<Leftover> leftover, std::stop_token stop)
       : from_(from), to_(to), leftover_(std::move(leftover)), stop_(std::move(stop)) {}
 
-  // The chunks of `source` that hold log from `from` to `to`, as far as it has them.
-  [[nodiscard]] Result<> copy_log(ArchiveIndex& source, Lsn from, Lsn to) const;
+  // The chunks of `source` that hold the gap's log, as far as it has them. The target's own begins at
+  // `floor`.
+  [[nodiscard]] Result<> copy_log(ArchiveIndex& source, ArchiveIndex& target, Lsn floor,
+                                  const Gap& gap) const;
   // A complete backup, its manifest last. Its log and its parent must be there first. It carries on from the
   // pieces that have arrived.
   [[nodiscard]] Result<> copy_backup(const std::string& id) const;
