@@ -4,6 +4,7 @@
 #include "base/checksum.h"
 #include "cli/backup_driver.h"
 #include "cli/commands.h"
+#include "cli/other_repository.h"
 #include "cli/output.h"
 #include "cli/repository_swap.h"
 #include "cli/restore.h"
@@ -400,13 +401,7 @@ Result<> claim(const BackupFlags& flags) {
   const repo::Pulse& own = *found;
   flags.repo.announce("backup claim");
   TRY(repo::claim(*repository, own.history, {}));
-  if (!link.config().second_repo.empty()) {
-    const Config second = link.config().for_second();
-    TRY(keep_owners(second));
-    const auto other = TRY(repo::Repository::open(repository_options(second, record.id)));
-    TRY(repo::require_paired(*other, repository->url(), {}));
-    TRY(repo::claim(*other, own.history, {}));
-  }
+  TRY(claim_second(link.config(), record.id, own.history, {}));
   // Long enough for the primary to notice, and for a rival that still runs to show itself.
   if (!sleep_for(own.silence(), interruption())) return fail(ErrorCode::kCancelled, "interrupted");
   if (const auto conflict = repo::conflict_among(TRY(repo::read_pulses(*repository, {})))) {

@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "cli/commands.h"
+#include "cli/other_repository.h"
 #include "cli/output.h"
 #include "cli/restore.h"
 #include "cli/shard_kit.h"
 #include "cli/shard_link.h"
 #include "log/log.h"
 #include "node/admin/routes.h"
+#include "node/common/time_limit.h"
 #include "node/config/repo_settings.h"
 #include "node/config/settings.h"
 #include "node/config/units.h"
@@ -192,6 +194,8 @@ Result<> roll_back_stopped(const RollbackFlags& flags) {
   // Should etcd be lost before the node starts, no other copy shows the rollback.
   TRY(replace_file(RecordCache::copy_in(config.data_dir), record.encode()));
   TRY(control->update([&](ControlState& state) { state.shard_id = record.id; }));
+  if (const Result<> told = claim_second(config, record.id, history, TimeLimit(15s, {}).token()); !told)
+    note("The second repository learns of the rollback only from the next primary: " + told.error().message);
   fmt::print(
       "Shard {} is rolled back to {}. Start its nodes: {} leads, and takes writes once another has caught "
       "up.\n",

@@ -45,6 +45,7 @@ def test_an_unreadable_backup_spoils_only_itself_and_its_child(bucket, new_shard
     assert warm in shard.run("restore", "--into", folder / "copy").stdout
     assert shard.json("backup", "create", "--incremental")["kind"] == "full"
     assert refusal in shard.refusal("backup", "verify", "--work-dir", folder)
+    assert "restored: backup" in shard.run("backup", "report", check=False).stdout
     if refusal == "AccessDenied":  # That proves nothing about the backup.
         assert refusal in shard.refusal("backup", "expire", "--keep", 1)
     else:

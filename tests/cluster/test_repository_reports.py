@@ -115,8 +115,8 @@ def test_a_plain_repository_may_be_second_to_its_encrypted_successor(new_shard, 
     restart_with(f'repo = "{new}"\nrepo_key_file = "{key}"\nsecond_repo = "{old}"\n')
     node.run("backup", "init")
     await_second(node)
-    restart_with(f'repo = "{new}"\nrepo_key_file = "{key}"\nsecond_repo = "{folder / "plain"}"\n')
-    eventually("no plain one is begun", lambda: "needs a key too" in str(second_of(node)["error"]))
+    with pytest.raises(AssertionError, match="needs a key too"):
+        restart_with(f'repo = "{new}"\nrepo_key_file = "{key}"\nsecond_repo = "{folder / "plain"}"\n')
     assert "needs a key too" in node.refusal("backup", "init", "--second")
     assert not (folder / "plain").exists()
 

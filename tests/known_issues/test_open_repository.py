@@ -1,7 +1,6 @@
 """Open bugs of backups and the archive."""
 
 import contextlib
-import shutil
 
 import harness
 from harness import eventually, position
@@ -47,22 +46,3 @@ def test_the_oldest_release_refuses_a_newer_backup_or_serves_it(lone_node, new_s
             eventually("it gives up", lambda: copy.node("n1")["state"] == "unusable", 10)
         with shows_the_bug():
             assert not (copy.dir / "n1.log").exists() or copy.node("n1")["state"] == "primary"
-
-
-@known_issue("a copy of a stopped shard's whole machines expires the original's backups after the grace")
-def test_a_copy_of_whole_machines_leaves_the_originals_backups(lone_node, folder):
-    own = lone_node.json("backup", "create")["id"]
-    lone_node.down()
-    # The original stays off. Its copy finds every disk and machine as it was, just as these processes do.
-    shutil.copytree(lone_node.dir / "n1", folder / "original")
-    lone_node.run("cluster", "up")
-    lone_node.run("settings", "set", "backup_at=00:00", "backup_interval=1s", "backup_keep=1")
-    lone_node.run("settings", "set", "backup_full_every=1")
-
-    def is_gone():
-        return own not in [backup["id"] for backup in lone_node.json("backup", "list")]
-
-    with contextlib.suppress(AssertionError):
-        eventually("the grace has passed", is_gone, 20)
-    with shows_the_bug():
-        assert not is_gone()

@@ -170,8 +170,9 @@ void Filling::finish() {
   if (!eventually(kRecoveryTime, [&] { return std::ranges::none_of(shard_.members(), lacks_pages); }))
     broken("stuck", "a member does not become whole: {}", shard_.describe());
   if (!eventually(kRecoveryTime, [&] {
-        return std::ranges::all_of(must("listing pins", repo::list_pins(*origin(), {})),
-                                   &repo::Pin::is_for_other);
+        return std::ranges::all_of(
+            must("listing pins", repo::list_pins(*origin(), {})),
+            [](const repo::Pin& pin) { return pin.is_for_other() || pin.timeline_in_doubt() != 0; });
       }))
     broken("stuck", "the pin is not released: {}", shard_.describe());
   for (Host& host : shard_.hosts) host.machine.mounts.at("origin").failing_until = simulated::kForever;

@@ -82,7 +82,7 @@ std::string ArchiveDuty::holder() const {
 }
 
 void ArchiveDuty::run(const std::stop_token& stop) {
-  note_inherited();
+  note_inherited(false);
   note_saved();
   if ((first_ != nullptr || known_archived() > Lsn()) && links_.records.known()->members.size() > 1)
     bell_.sleep(kWaitForStandbys, stop);
@@ -164,7 +164,7 @@ Result<> ArchiveDuty::check_on_holder(const std::stop_token& stop) {
   const bool progressed = report.archived > archived_.get();
   archived_.raise(report.archived);
   note_saved();
-  note_inherited();
+  note_inherited(!report.failure.empty() || status().failure);
   Duration delay{};
   {
     const MutexLock lock(mutex_);
@@ -185,10 +185,15 @@ Result<> ArchiveDuty::check_on_holder(const std::stop_token& stop) {
 }
 
 // The log's own times carry the delay across a change of primary.
-void ArchiveDuty::note_inherited() {
-  const Lsn from = known_archived();
-  if (std::exchange(dated_from_, from) == from) return;
+void ArchiveDuty::note_inherited(bool archiving_fails) {
   Log& log = storage_.log();
+  Lsn from = known_archived();
+  // After a restart only the repository could say how far it got. Without it, the last look there stands in.
+  if (from == Lsn() && first_ == nullptr && archiving_fails) {
+    const Lsn seen = link_.tally_keeper().seen_at_least(Lsn::max());
+    from = std::max(seen == Lsn::max() ? Lsn() : seen, log.start());
+  }
+  if (std::exchange(dated_from_, from) == from) return;
   const std::optional<WallTime> logged = first_time_in(log, from, log.history().entries().back().start);
   const MutexLock lock(mutex_);
   inherited_since_.reset();

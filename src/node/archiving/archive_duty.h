@@ -40,7 +40,7 @@ class ArchiveDuty final : public repo::Archiver {
   Result<Bytes> call(PeerConnection& deputy, MessageType type, ByteView payload,
                      const std::stop_token& stop) const;
   void note_saved();
-  void note_inherited();
+  void note_inherited(bool archiving_fails);
   // Of the log that this primary has seen saved.
   [[nodiscard]] Duration own_delay() const REQUIRES(mutex_);
 

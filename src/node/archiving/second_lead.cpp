@@ -27,6 +27,18 @@ SecondLead::SecondLead(Storage& storage, Links& links, LogSender& sender, const 
       presence_(links.repo.second(), pulsing_primary(storage, links, sender, duty_, service)),
       task_(start_task("second-repo", [this](const std::stop_token& stop) { run(stop); })) {}
 
+void SecondLead::stand_in_for(const repo::Presence& first, std::unique_ptr<repo::BackupRunner> runner,
+                              std::function<repo::ScheduleOptions()> schedule) {
+  const auto while_first_is_away = [&first, schedule = std::move(schedule)] {
+    const repo::ScheduleOptions options = schedule();
+    return first.failure(std::min(options.every, repo::kOutagePatience)) ? options : repo::ScheduleOptions();
+  };
+  const auto keep_all = [](const std::stop_token&) { return std::optional<repo::Keep>(); };  // See expire().
+  runner_ = std::move(runner);
+  scheduler_ = repo::Scheduler::start(links_.repo.second(), *runner_,
+                                      {while_first_is_away, keep_all, links_.repo.repository()});
+}
+
 void SecondLead::drain(Instant deadline, const std::stop_token& stop) {
   const repo::ArchiveStatus archive = duty_.status();
   if (archive.failure || archive.delay > links_.config.archive_interval + kLongestDrain) return;

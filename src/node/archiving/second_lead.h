@@ -4,19 +4,25 @@
 #include "node/archiving/second_inspection.h"
 #include "node/parts/status.h"
 #include "repo/archive/presence.h"
+#include "repo/upkeep/scheduler.h"
 
 namespace tideline {
 
 class Service;
 
 // What the primary does for the second repository: it begins it, has a standby fill it, leaves its pulse and
-// the shard's settings there, and expires its backups. Thread-safe.
+// the shard's settings there, and expires its backups. While the first is away, it also takes them.
+// Thread-safe.
 class SecondLead {
  public:
   using Retention = std::function<Result<std::optional<repo::Keep>>(const std::stop_token&)>;
 
   SecondLead(Storage& storage, Links& links, LogSender& sender, const ArchiveDuty& first, Service& service,
              Retention retention);
+
+  // Once, from the thread that made it. `first` must outlive it.
+  void stand_in_for(const repo::Presence& first, std::unique_ptr<repo::BackupRunner> runner,
+                    std::function<repo::ScheduleOptions()> schedule);
 
   [[nodiscard]] const ArchiveDuty& duty() const { return duty_; }
   // As Archiver::drain(), but it waits only briefly, and not at all for a repository that is in trouble.
@@ -42,6 +48,8 @@ class SecondLead {
   ArchiveDuty duty_;
   repo::Presence presence_;
   SecondInspection inspection_{links_, history_};
+  std::unique_ptr<repo::BackupRunner> runner_;
+  std::unique_ptr<repo::Scheduler> scheduler_;
   Task task_;
 };
 

@@ -37,17 +37,20 @@ std::optional<std::size_t> rank_of(const Links& links) {
   return std::ranges::find(standbys, links.config.name, &Member::name) - standbys.begin();
 }
 
-Result<bool> is_due(Links& links, RepositoryLink& link, const std::stop_token& stop) {
-  const auto last = TRY(repo::last_verification(*link.repository(), stop));
+Result<bool> is_due(Links& links, const std::shared_ptr<repo::Repository>& repository,
+                    const std::stop_token& stop) {
+  const auto last = TRY(repo::last_verification(*repository, stop));
   if (last && std::chrono::abs(wall_now() - last->time) < interval_of(links)) return false;
+  if (repository == links.repo.second()) TRY(repository->connect_to_write(stop));  // It may be an original's.
   const auto complete = [](const repo::BackupInfo& backup) {
     return backup.state == repo::BackupState::kComplete;
   };
-  return std::ranges::any_of(TRY(repo::list_backups(*link.repository(), stop)), complete) &&
-         !TRY(repo::is_being_read(*link.repository(), stop));
+  return std::ranges::any_of(TRY(repo::list_backups(*repository, stop)), complete) &&
+         !TRY(repo::is_being_read(*repository, stop));
 }
 
-Result<> verify_now(Links& links, RepositoryLink& link, const std::stop_token& stop) {
+Result<> verify_now(Links& links, const std::shared_ptr<repo::Repository>& repository,
+                    const std::stop_token& stop) {
   Config config = links.config;
   config.cache_size = std::clamp(config.cache_size / 4, 64 * kMiB, 8 * kGiB);
   repo::VerifyRequest request{
@@ -64,9 +67,9 @@ Result<> verify_now(Links& links, RepositoryLink& link, const std::stop_token& s
     };
   }
   TRY(remove_tree(request.work_dir));  // A crash may have left it.
-  report_info("verify.started", "verifying {} on this node", config.repo);
+  report_info("verify.started", "verifying {} on this node", repository->url());
   repo::Progress progress;
-  const repo::VerifyReport report = TRY(repo::verify(link.repository(), request, progress, stop));
+  const repo::VerifyReport report = TRY(repo::verify(repository, request, progress, stop));
   for (const std::string& problem : report.problems) report_error("verify.failed", "{}", problem);
   if (report.stored_as.empty())
     return fail(ErrorCode::kIo, "its report could not be stored: {}", report.unstored_because);
@@ -74,7 +77,8 @@ Result<> verify_now(Links& links, RepositoryLink& link, const std::stop_token& s
   return {};
 }
 
-void run(Standing& standing, Links& links, RepositoryLink& link, const std::stop_token& stop) {
+void run(Standing& standing, Links& links, const std::shared_ptr<repo::Repository>& repository,
+         std::atomic<bool>& is_busy, const std::stop_token& stop) {
   bool failed_before = false;
   for (std::size_t looks_overdue = 0; await_next_look(links, stop);) {
     const auto rank = links.joined && standing.view().serving() ? rank_of(links) : std::nullopt;
@@ -83,7 +87,7 @@ void run(Standing& standing, Links& links, RepositoryLink& link, const std::stop
       report_warning("verify.delayed", "{}", due.error().message);
     if (!due) continue;
     looks_overdue = *due ? looks_overdue + 1 : 0;
-    if (!rank || looks_overdue <= 2 * *rank) continue;
+    if (!rank || looks_overdue <= 2 * *rank || is_busy.exchange(true)) continue;
     const std::stop_source ended;
     const OnStop on_stop(stop, [&] { ended.request_stop(); });
     // A node that comes to lead needs its machine.
@@ -96,6 +100,7 @@ void run(Standing& standing, Links& links, RepositoryLink& link, const std::stop
       }
     });
     const Result<> verified = verify_now(links, link, ended.get_token());
+    is_busy = false;
     if (verified || ended.stop_requested()) continue;
     report_warning("verify.delayed", "{}", verified.error().message);
     sleep_for(interval_of(links) / 4, stop);  // Another node may do better.
@@ -106,7 +111,19 @@ void run(Standing& standing, Links& links, RepositoryLink& link, const std::stop
 
 Task start_verify_duty(Standing& standing, Links& links, RepositoryLink& link) {
   if (link.url().empty()) return {};
-  return start_task("verify-duty", [&](const std::stop_token& stop) { run(standing, links, link, stop); });
+  return start_task("verify-duty", [&](const std::stop_token& stop) {
+    while (!links.joined) {
+      if (!sleep_for(100ms, stop)) return;
+    }
+    std::atomic<bool> is_busy = false;  // There is room for one copy.
+    Task second;
+    if (link.second()) {
+      second = start_task("verify-second", [&](const std::stop_token& done) {
+        run(standing, links, link.second(), is_busy, done);
+      });
+    }
+    run(standing, links, link.repository(), is_busy, stop);
+  });
 }
 
 }  // namespace tideline

@@ -35,6 +35,10 @@ namespace tideline {
   return options;
 }
 
+[[nodiscard]] inline repo::BackupOptions backup_options(const Config& config) {
+  return {.archive_patience = repo::BackupOptions().archive_patience + config.archive_interval};
+}
+
 // Between a primary's pulses, and between looks at the second repository.
 [[nodiscard]] inline Duration upkeep_interval(const Config& config) {
   return std::clamp<Duration>(2 * config.archive_interval, 1s, 1min);

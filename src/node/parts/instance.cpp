@@ -3,6 +3,7 @@
 #include "base/memory.h"
 #include "base/scram.h"
 #include "log/data_folder.h"
+#include "node/config/repo_settings.h"
 #include "node/config/settings.h"
 #include "repair/damaged_pages.h"
 #include "replication/page_service.h"
@@ -120,9 +121,17 @@ void Instance::serve_copies(PeerServer& server, const std::shared_ptr<repo::Repo
   };
   source.takes_commits = [this] { return promoted(); };
   source.free_pages = Space::free_pages;
-  backups_ = repo::BackupRunner::create(
-      repository, std::move(source),
-      {.archive_patience = repo::BackupOptions().archive_patience + config_.archive_interval});
+  backup_source_ = std::move(source);
+  backups_ = repo::BackupRunner::create(repository, backup_source_, backup_options(config_));
+}
+
+std::unique_ptr<repo::BackupRunner> Instance::backups_into(
+    const std::shared_ptr<repo::Repository>& second) const {
+  repo::BackupSource source = backup_source_;
+  source.ask_helper = {};
+  source.hurry_archive = {};
+  source.outdate_copies = std::bind_front(&repo::Repository::outdate_copies, second);
+  return repo::BackupRunner::create(second, std::move(source), backup_options(config_));
 }
 
 Result<> Instance::promote(LogSender& sender, const ShardRecord& record) {

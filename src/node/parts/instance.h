@@ -72,6 +72,9 @@ class Instance {
   [[nodiscard]] const Histogram& commit_times() const { return commit_times_; }
   // Null without a repository.
   [[nodiscard]] repo::BackupRunner* backups() const { return backups_.get(); }
+  // Once there are backups(): others that this node alone takes into the second repository.
+  [[nodiscard]] std::unique_ptr<repo::BackupRunner> backups_into(
+      const std::shared_ptr<repo::Repository>& second) const;
 
  private:
   [[nodiscard]] Result<> open_sql();
@@ -93,6 +96,7 @@ class Instance {
   changes::SubscriptionService subscriptions_;
   std::unique_ptr<sql::Engine> sql_;
   std::unique_ptr<PeerService> page_service_;
+  repo::BackupSource backup_source_;
   std::unique_ptr<repo::BackupRunner> backups_;
 };
 

@@ -1,12 +1,25 @@
 #include "node/repository/repository_link.h"
 
+#include "node/common/time_limit.h"
 #include "node/config/repo_settings.h"
+#include "node/repository/last_place.h"
 #include "repo/upkeep/mirror.h"
 
 namespace tideline {
 
+Result<> require_key_for_second(const Config& config, repo::Repository& second) {
+  constexpr Duration kPatience = 5s;
+  Result<> allowed = repo::require_key_for_new_second(!config.repo_key.value.empty(), second.is_encrypted());
+  // One that this node has known may only be unmounted.
+  if (allowed || LastPlace(config).get().url == second.url() ||
+      TallyFile::read(config.data_dir).value_or(TallyFile()).count_of_second(second.url()) != 0)
+    return {};
+  const Result<> found = second.connect(TimeLimit(kPatience, {}).token());
+  return !found && found.error().code == ErrorCode::kNotFound ? allowed : Result<>();
+}
+
 Result<> RepositoryLink::open(const std::string& shard_id, RecordCache& records, Peers& peers) {
-  tally_keeper_ = std::make_unique<TallyKeeper>(config_, records, peers);
+  tally_keeper_ = std::make_unique<TallyKeeper>(config_, shard_id, records, peers);
   if (url().empty()) return {};
   const auto options_for = [&](const Config& config) {
     repo::RepositoryOptions options = repository_options(config, shard_id);

@@ -6,6 +6,9 @@
 
 namespace tideline {
 
+// For a node's start. Beside an encrypted first, a second without a key must exist already.
+[[nodiscard]] Result<> require_key_for_second(const Config& config, repo::Repository& second);
+
 // The shard's repositories as this node reaches them. Thread-safe.
 class RepositoryLink {
  public:

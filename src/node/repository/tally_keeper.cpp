@@ -6,51 +6,38 @@
 namespace tideline {
 namespace {
 
-constexpr Format kFormat{"TLRTALLY", 1};
 constexpr Duration kGap = 1s;
-
-// A full disk must be able to free its log, so the file is then written in place. It is within one sector.
-Result<> store(const Path& path, std::uint64_t count, TallyKeeper::Seen seen) {
-  Bytes payload;
-  Encoder(payload).put(count).put(seen.timeline).put(seen.before);
-  const Bytes contents = kFormat.seal(payload);
-  if (auto replaced = replace_file(path, contents); replaced || replaced.error().code != ErrorCode::kDiskFull)
-    return replaced;
-  const File file = TRY(File::open(path, {.write = true}));
-  TRY(file.write_at(0, contents));
-  TRY(file.sync());
-  return sync_directory(path.parent_path());
-}
 
 }  // namespace
 
-TallyKeeper::TallyKeeper(const Config& config, RecordCache& records, Peers& peers)
+TallyKeeper::TallyKeeper(const Config& config, const std::string& shard_id, RecordCache& records,
+                         Peers& peers)
     : config_(config),
       records_(records),
       peers_(peers),
       tally_(std::make_shared<repo::Tally>(std::bind_front(&TallyKeeper::ask_shard, this))),
-      tally_of_second_(std::make_shared<repo::Tally>(std::bind_front(&TallyKeeper::ask_shard, this))) {
-  const Result<Bytes> stored = read_file(config_.data_dir / data_folder::kRepositoryTally);
-  const Result<ByteView> payload = stored ? kFormat.open(*stored) : fail(stored.error());
-  if (!payload && payload.error().code != ErrorCode::kNotFound) tally_->lose();
-  Decoder in(payload.value_or(ByteView()));
-  tally_->learn(in.get<std::uint64_t>());
-  seen_earlier_ = {in.get<Timeline>(), in.get<Lsn>()};
-  task_ = start_task("tally-keeper",
-                     [this, count = tally_->known()](const std::stop_token& stop) { run(count, stop); });
+      tally_of_second_(std::make_shared<repo::Tally>(std::bind_front(&TallyKeeper::ask_shard, this))),
+      boot_(config, shard_id, found_ ? found_->notes_boots : found_.error().code != ErrorCode::kNotFound) {
+  if (!found_ && found_.error().code != ErrorCode::kNotFound) tally_->lose();
+  tally_->learn(earlier_.count);
+  tally_of_second_->learn(earlier_.count_of_second(config_.second_repo));
+  task_ = start_task("tally-keeper", [this](const std::stop_token& stop) { run(stop); });
 }
 
-void TallyKeeper::run(std::uint64_t stored_count, const std::stop_token& stop) {
-  const Path file = config_.data_dir / data_folder::kRepositoryTally;
-  if (!config_.repo.empty() && !path_exists(file)) (void)store(file, 0, {});  // While there is room.
-  for (Seen stored = seen_earlier_; !stop.stop_requested();) {
+void TallyKeeper::run(const std::stop_token& stop) {
+  const Path& folder = config_.data_dir;
+  if (!config_.repo.empty() && !path_exists(folder / data_folder::kRepositoryTally))
+    (void)TallyFile().store(folder);  // While there is room.
+  for (TallyFile stored = earlier_; !stop.stop_requested();) {
     if (!heard_.sleep(kGap, stop)) ask_shard(stop);
     const Seen heard = heard_seen();
-    const Seen seen = heard != Seen() ? heard : seen_earlier_;
-    const std::uint64_t count = tally_->known();
-    if (count != 0 && (count != stored_count || seen != stored) && !store(file, count, seen)) continue;
-    stored_count = count;
-    stored = seen;
+    const TallyFile present{.count = tally_->known(),
+                            .seen = heard != Seen() ? heard : earlier_.seen,
+                            .second_url_checksum = crc32c(config_.second_repo),
+                            .second_count = tally_of_second_->known(),
+                            .notes_boots = true};
+    if (present.count != 0 && present != stored && !present.store(folder)) continue;
+    stored = present;
     const std::scoped_lock lock(mutex_);
     stored_seen_ = heard;
   }
@@ -58,7 +45,7 @@ void TallyKeeper::run(std::uint64_t stored_count, const std::stop_token& stop) {
 
 Lsn TallyKeeper::seen_at_least(Lsn log_start) const {
   const Seen heard = heard_seen();
-  const Seen seen = heard != Seen() ? heard : seen_earlier_;
+  const Seen seen = heard != Seen() ? heard : earlier_.seen;
   return seen != Seen() ? std::min(seen.before, log_start) : log_start;
 }
 
@@ -87,7 +74,8 @@ Bytes TallyKeeper::answer(bool leads_without_archive) const {
       .put(seen.timeline)
       .put(seen.before)
       .put_sized(config_.second_repo)
-      .put(tally_of_second_->known());
+      .put(tally_of_second_->known())
+      .put(boot_.state());
   return reply;
 }
 
@@ -98,8 +86,10 @@ Result<> TallyKeeper::ask(const Member& member, const std::stop_token& stop) {
   if (!in.finished() && in.get<std::uint8_t>() != 0) note_no_archive();
   if (!in.finished()) home_.hear(in.get<Home::State>());
   if (!in.finished()) hear_seen({in.get<Timeline>(), in.get<Lsn>()});
-  if (!in.finished() && in.get_sized() == config_.second_repo)
-    tally_of_second_->learn(in.get<std::uint64_t>());
+  if (in.finished()) return {};
+  const bool has_same_second = in.get_sized() == config_.second_repo;
+  if (const auto count = in.get<std::uint64_t>(); has_same_second) tally_of_second_->learn(count);
+  boot_.hear(in.get<Boot::State>());
   return {};
 }
 
@@ -144,6 +134,11 @@ bool TallyKeeper::all_have_moved(const std::stop_token& stop) {
   const bool heard = has_canvassed_ || records_.known()->members.size() == 1;
   if (home_.state() == Home::State::kUnknown && heard && !stop.stop_requested()) home_.settle();
   return home_.state() == Home::State::kMoved;
+}
+
+bool TallyKeeper::all_have_booted(const std::stop_token& stop) {
+  if (boot_.state() == Boot::State::kInDoubt) canvass(*records_.known(), stop);
+  return boot_.state() == Boot::State::kInDoubt;
 }
 
 void TallyKeeper::canvass(const ShardRecord& record, const std::stop_token& stop) {

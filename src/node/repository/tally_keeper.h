@@ -2,7 +2,9 @@
 
 #include "node/peers/peers.h"
 #include "node/peers/record_cache.h"
+#include "node/repository/boot.h"
 #include "node/repository/home.h"
+#include "node/repository/tally_file.h"
 #include "repo/store/tally.h"
 
 namespace tideline {
@@ -10,17 +12,11 @@ namespace tideline {
 // Keeps a node's repo::Tally up with the primary's, and over restarts. Thread-safe.
 class TallyKeeper {
  public:
-  // How much of a timeline's log its primary has seen in the repository; see repo::SecondLook.
-  struct Seen {
-    Timeline timeline;
-    Lsn before;
-    auto operator<=>(const Seen&) const = default;
-  };
+  using Seen = TallyFile::Seen;
 
-  TallyKeeper(const Config& config, RecordCache& records, Peers& peers);
+  TallyKeeper(const Config& config, const std::string& shard_id, RecordCache& records, Peers& peers);
 
   [[nodiscard]] const std::shared_ptr<repo::Tally>& tally() const { return tally_; }
-  // It is not stored, so a node that restarts learns it from the others.
   [[nodiscard]] const std::shared_ptr<repo::Tally>& tally_of_second() const { return tally_of_second_; }
   // Before a node follows, since it may lead a moment later. Only its first leader is asked at once.
   [[nodiscard]] Result<> hear_from(const Member& leader, Timeline timeline, const std::stop_token& stop);
@@ -49,9 +45,12 @@ class TallyKeeper {
   [[nodiscard]] Home& home() { return home_; }
   // Whether this node, and every member that answers, is in a new home.
   [[nodiscard]] bool all_have_moved(const std::stop_token& stop);
+  // Whether its machine, and that of every member that answers, has booted since Boot was last settled.
+  [[nodiscard]] bool all_have_booted(const std::stop_token& stop);
+  void settle_boot() const { boot_.hear(Boot::State::kSettled); }
 
  private:
-  void run(std::uint64_t stored_count, const std::stop_token& stop);
+  void run(const std::stop_token& stop);
   void ask_shard(const std::stop_token& stop);
   void canvass(const ShardRecord& record, const std::stop_token& stop);
   Result<> ask(const Member& member, const std::stop_token& stop);
@@ -61,7 +60,9 @@ class TallyKeeper {
   Peers& peers_;
   const std::shared_ptr<repo::Tally> tally_;
   const std::shared_ptr<repo::Tally> tally_of_second_;
-  Seen seen_earlier_;  // As heard before this node's restart.
+  const Result<TallyFile> found_ = TallyFile::read(config_.data_dir);
+  const TallyFile earlier_ = found_.value_or(TallyFile());  // As heard before this node's restart.
+  const Boot boot_;
   Home home_{config_.data_dir};
   std::atomic<bool> began_without_archive_ = false;
   std::atomic<bool> has_followed_ = false;

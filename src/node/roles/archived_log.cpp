@@ -55,16 +55,6 @@ Result<Glance> read_within(Duration limit, repo::Repository& repository, const S
   return archive;
 }
 
-// The second repository may not have heard yet that its history was given up. That happens when the election
-// that accepts the loss records its timeline.
-bool carries_on(const ArchivedLog& second, const ArchivedLog& first, const ShardRecord& record) {
-  const std::uint64_t loss = record.last_loss() <= record.timeline.number ? record.last_loss() : 0;
-  const std::uint64_t least_timeline = std::max(first.history.newest().number, loss);
-  return second.end > first.end && second.history.newest().number >= least_timeline &&
-         !predates_rollback(record, second.as_report()) &&
-         second.history.fork_from(first.history) >= first.end;
-}
-
 auto unreadable(std::string_view what, const Error& error, std::string_view flag) {
   return fail(ErrorCode::kUnavailable,
               "{} may hold saved writes, and cannot be read: {}. Bring it back, or if it is gone for good, "
@@ -73,6 +63,20 @@ auto unreadable(std::string_view what, const Error& error, std::string_view flag
 }
 
 }  // namespace
+
+std::optional<ArchivedLog> carried_on(const ArchivedLog& first, ArchivedLog second,
+                                      const ShardRecord& record) {
+  // The first may have heard of a newer timeline, and yet lack the log before it.
+  if (second.history.newest().number < first.history.newest().number)
+    second = {first.history, std::min(second.end, second.history.fork_from(first.history))};
+  // The second may not have heard yet that its history was given up. That happens when the election that
+  // accepts the loss records its timeline.
+  const std::uint64_t loss = record.last_loss() <= record.timeline.number ? record.last_loss() : 0;
+  if (second.end <= first.end || second.history.newest().number < loss ||
+      predates_rollback(record, second.as_report()) || second.history.fork_from(first.history) < first.end)
+    return std::nullopt;
+  return second;
+}
 
 Result<ArchivedLog> account_for_archive(repo::Repository* repository, const ShardRecord& record,
                                         const History& known, Reports reports, const Losses& losses,
@@ -102,8 +106,8 @@ Result<FurthestArchive> account_for_archives(const RepositoryLink& link, const S
   const Result<Glance> seen =
       read_within(kLongestRead, *link.second(), record, known, Witnesses::kPulses, stop);
   if (!seen) return unreadable("the second repository", seen.error(), "--without-second-repository");
-  const ArchivedLog second{seen->archive.history, seen->archive.end};
-  return carries_on(second, first.log, record) ? FurthestArchive{second, link.second()} : std::move(first);
+  const std::optional<ArchivedLog> further = carried_on(first.log, seen->archive, record);
+  return further ? FurthestArchive{*further, link.second()} : std::move(first);
 }
 
 Glances glance_at_archives(Links& links, const ShardRecord& record, const History& known, Duration patience,
@@ -126,7 +130,7 @@ Glances glance_at_archives(Links& links, const ShardRecord& record, const Histor
     return {};
   });
   if (seen.first) seen.proven = seen.first->proven;
-  if (carries_on(second, seen.proven, record)) seen.proven = std::move(second);
+  seen.proven = carried_on(seen.proven, second, record).value_or(seen.proven);
   return seen;
 }
 

@@ -13,6 +13,10 @@ namespace tideline {
                                                       const History& known, Reports reports,
                                                       const Losses& losses, const std::stop_token& stop);
 
+// How far the second repository's log takes the first's. Nothing if no further.
+[[nodiscard]] std::optional<ArchivedLog> carried_on(const ArchivedLog& first, ArchivedLog second,
+                                                    const ShardRecord& record);
+
 struct FurthestArchive {
   ArchivedLog log;
   std::shared_ptr<repo::Repository> repository;

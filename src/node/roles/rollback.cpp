@@ -254,8 +254,12 @@ Result<bool> was_recorded(Links& links, Timeline timeline, const std::stop_token
 void claim_repository(Links& links, const History& history, const std::stop_token& stop) {
   const TimeLimit limit(kLongestClaim, stop);
   const Result<ShardRecord> record = links.records.refresh(limit.token());
-  if (record && record->timeline == history.newest())
-    (void)repo::claim(*links.repo.repository(), history, limit.token());
+  if (!record || record->timeline != history.newest()) return;
+  const std::array both{links.repo.repository(), links.repo.second()};
+  (void)parallel_for("rollback-claim", both.size(), both.size(), [&](std::size_t index) -> Result<> {
+    if (both[index]) (void)repo::claim(*both[index], history, limit.token());
+    return {};
+  });
 }
 
 Result<> finish(const StagedRollback& staged, Storage& storage, Standing& standing, Links& links,

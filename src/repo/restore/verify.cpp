@@ -28,13 +28,21 @@ Result<> unless_cold(const BackupInfo& backup, const Result<>& checked) {
   return !checked && backup.may_be_cold && says_cold(checked.error().message) ? Result<>() : checked;
 }
 
+bool lies_in(const std::string& folder, const BackupInfo& backup) {
+  return (folder + '/').starts_with(fmt::format("{}/{}/", kBackupsFolder, backup.id));
+}
+
 bool may_be_cold(const std::string& folder, const std::string& name, const std::vector<BackupInfo>& backups) {
   const std::optional<ChunkName> chunk = ChunkName::parse(name);
   return std::ranges::any_of(backups, [&](const BackupInfo& backup) {
     return backup.may_be_cold &&
-           (chunk ? chunk->start < backup.end && chunk->end >= backup.start
-                  : (folder + '/').starts_with(fmt::format("{}/{}/", kBackupsFolder, backup.id)));
+           (chunk ? chunk->start < backup.end && chunk->end >= backup.start : lies_in(folder, backup));
   });
+}
+
+bool is_refused(const std::string& folder, const std::vector<BackupInfo>& backups) {
+  return std::ranges::any_of(
+      backups, [&](const BackupInfo& backup) { return backup.refusal && lies_in(folder, backup); });
 }
 
 class Verifier {
@@ -130,6 +138,7 @@ class Verifier {
     }
     const std::vector<BackupInfo> backups = TRY(list_backups(*repository_, stop_));
     for (const std::string& folder : folders) {
+      if (is_refused(folder, backups)) continue;  // check_structure() names it.
       Listing listing = TRY(list_own(folder));
       std::erase_if(listing.objects, [&](const Listing::Object& object) {
         return listing.cold.contains(object.name) && may_be_cold(folder, object.name, backups);
@@ -201,7 +210,6 @@ class Verifier {
   Result<> check_structure() {
     const EndWitnesses witnesses = TRY(EndWitnesses::read(*repository_, stop_));
     const std::vector<BackupInfo>& backups = witnesses.backups;
-    TRY(require_no_refusal(backups));
     ArchiveIndex archive = TRY(open_archive());
     Lsn to = TRY(archive.end());
     const auto& streams = archive.streams();

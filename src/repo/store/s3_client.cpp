@@ -116,6 +116,7 @@ class S3Client::Connection {
       curl_.set(CURLOPT_READFUNCTION, &send_part);
       curl_.set(CURLOPT_READDATA, this);
     }
+    if (method == "HEAD") curl_.set(CURLOPT_NOBODY, 1L);
     curl_.set(CURLOPT_CUSTOMREQUEST, request.method);
     reply_ = &reply;
     reply.resize(0);
@@ -248,9 +249,12 @@ Result<S3Answer> S3Client::send(const S3Request& request, Blob& reply, const std
     TRY(fault_point("repo.s3.request"));
     const long status = TRY(connection->exchange(url, request, options_, key, retrying, reply, stop));
     TRY(judge(status, request, reply.view()));
-    S3Answer answer{connection->header("ETag"), connection->header("x-amz-checksum-crc32c"),
-                    connection->header("x-amz-delete-marker") == "true", connection->header("Content-Type"),
-                    connection->header("Content-Range")};
+    S3Answer answer{connection->header("ETag"),
+                    connection->header("x-amz-checksum-crc32c"),
+                    connection->header("x-amz-delete-marker") == "true",
+                    connection->header("Content-Type"),
+                    connection->header("Content-Range"),
+                    !connection->header("x-amz-archive-status").empty()};
     if (!has_form_of_s3(request, answer, reply.view())) return not_from_s3(status);
     return answer;
   };

@@ -33,6 +33,7 @@ struct S3Answer {
   bool left_delete_marker = false;
   std::string content_type;
   std::string content_range;
+  bool in_archive_tier = false;  // Of Intelligent-Tiering. Only HEAD tells.
 };
 
 // Thread-safe.

@@ -22,6 +22,9 @@ constexpr std::uint64_t kMinPartBytes = 5 * kMiB;
 constexpr std::size_t kPartThreads = 4;
 constexpr std::size_t kRequestsAtOnce = 32;
 constexpr std::size_t kRemovalsInRequest = 1000;
+// Intelligent-Tiering archives nothing that is smaller or younger.
+constexpr std::uint64_t kLeastTieredBytes = 128 * kKiB;
+constexpr std::chrono::days kLeastArchivedAge(90);
 
 struct Version {
   std::string key;
@@ -237,13 +240,18 @@ class S3Store final : public Store {
       return std::string(key.substr(std::min(key.size(), prefix.size())));
     };
     Listing listing;
+    std::set<std::string> tiered;
+    const std::string old_enough = format_time(wall_now() - kLeastArchivedAge);
     TRY(read_listing(prefix + share, stop, [&](pugi::xml_node page) {
       for (const pugi::xml_node object : page.children("Contents")) {
         std::string name = name_in(object.child_value("Key"));
         const std::string_view tier = object.child_value("StorageClass");
         if (!name.empty() && (tier == "GLACIER" || tier == "DEEP_ARCHIVE")) listing.cold.insert(name);
-        if (!name.empty())
-          listing.objects.push_back({std::move(name), object.child("Size").text().as_ullong()});
+        const std::uint64_t bytes = object.child("Size").text().as_ullong();
+        if (tier == "INTELLIGENT_TIERING" && bytes >= kLeastTieredBytes &&
+            object.child_value("LastModified") < old_enough)
+          tiered.insert(name);
+        if (!name.empty()) listing.objects.push_back({std::move(name), bytes});
       }
       for (const pugi::xml_node inner : page.children("CommonPrefixes")) {
         listing.folders.push_back(name_in(inner.child_value("Prefix")));
@@ -251,7 +259,18 @@ class S3Store final : public Store {
       return true;
     }));
     if (!listing.cold.empty() && TRY(were_fetched_back(prefix, listing.cold, stop))) listing.cold.clear();
+    if (!tiered.empty() && TRY(are_archived(prefix, tiered, stop))) listing.cold.merge(tiered);
     return listing;
+  }
+
+  // A listing does not show the tier, and a read would count as a use. Two stand for their folder.
+  Result<bool> are_archived(const std::string& prefix, const std::set<std::string>& names,
+                            const std::stop_token& stop) {
+    for (const std::string& name : std::set{*names.begin(), *names.rbegin()}) {
+      Blob reply;
+      if (TRY(client_->send({"HEAD", prefix + name}, reply, stop)).in_archive_tier) return true;
+    }
+    return false;
   }
 
   // An object keeps its class when it is fetched back, so only a read tells. Two stand for their folder.

@@ -18,7 +18,7 @@ class Scheduler {
     std::function<ScheduleOptions()> schedule;  // Asked each second.
     // Asked before each expiry. Nothing keeps all.
     std::function<Result<std::optional<Keep>>(const std::stop_token&)> retention;
-    // The second repository, if any. It may still have an id that the first no longer shows.
+    // The shard's other repository, if any. It may still have an id that this one no longer shows.
     std::shared_ptr<Repository> second;
   };
 

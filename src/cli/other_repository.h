@@ -1,0 +1,18 @@
+// What a command that works on one of a shard's two repositories does about the other.
+#pragma once
+
+#include "node/config/config.h"
+#include "repo/restore/restore.h"
+
+namespace tideline::cli {
+
+// repo::claim(), if the shard has a second repository.
+[[nodiscard]] Result<> claim_second(const Config& config, const std::string& shard_id, const History& history,
+                                    const std::stop_token& stop);
+
+// repo::plan_restore(), unless `other` shows that the repository has missed what the target depends on.
+[[nodiscard]] Result<repo::RestorePlan> plan_beside(const Config& other, repo::Repository& repository,
+                                                    const repo::RestoreTarget& target,
+                                                    repo::Planning planning);
+
+}  // namespace tideline::cli

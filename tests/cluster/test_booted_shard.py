@@ -1,0 +1,53 @@
+"""A shard whose machines have all booted may be a copy, and so spares the backups from before."""
+
+from harness import STEADY, Payments, eventually
+from test_second_repository import COUNT, complete, pay
+
+EXPIRE = ("backup", "expire", "--keep", 1, "--grace", "0s")
+
+
+def lose_memory(run_dir, name):
+    for file in run_dir.glob(f"*-{name}-*"):
+        file.unlink()
+
+
+def await_stored_count(shard, name):
+    """The file is made anew for each count."""
+    file, seen = shard.dir / name / "repository-tally", set()
+    eventually("it has stored a count", lambda: seen.add(file.read_bytes()) or len(seen) > 1)
+
+
+def test_a_copy_of_whole_machines_leaves_the_originals_backups(lone_node, new_shard, run_dir):
+    lone_node.sql(Payments.TABLE)
+    own = lone_node.json("backup", "create")["id"]
+    pay(lone_node, 1)
+    await_stored_count(lone_node, "n1")
+    lone_node.down()
+    # The original stays off. Its copy boots, and finds every disk and machine as it was.
+    lose_memory(run_dir, "n1")
+    lone_node.run("cluster", "up")
+    for number in (2, 3, 4):
+        pay(lone_node, number)
+        newest = lone_node.json("backup", "create")["id"]
+    lone_node.run(*EXPIRE)
+    assert complete(lone_node) == [own, newest]
+    original = new_shard("original").up("--from-repo", lone_node.dir / "repo", "--timeline", 1, standbys=0)
+    assert original.sql(COUNT) == [(1,)]
+
+    (pin,) = eventually("status shows the pin", lambda: lone_node.status()["pins"])
+    lone_node.run("backup", "unpin", pin["id"])
+    lone_node.run(*EXPIRE)
+    assert complete(lone_node) == [newest]
+
+
+def test_machines_that_boot_in_turn_and_nodes_that_restart_pin_nothing(new_shard, run_dir):
+    shard = new_shard().up(standbys=1, settings=[STEADY])
+    shard.run("backup", "create")
+    for name in ("n2", "n1"):
+        await_stored_count(shard, name)
+        shard.down()
+        lose_memory(run_dir, name)
+        shard.run("cluster", "up")
+        newest = shard.json("backup", "create", "--from", "n2")["id"]
+    shard.run(*EXPIRE)
+    assert complete(shard) == [newest]

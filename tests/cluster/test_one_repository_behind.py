@@ -1,0 +1,156 @@
+"""A repository that was away, or an old copy of one, does not pass for the whole story."""
+
+import shutil
+
+import pytest
+from harness import STEADY, Payments, eventually, position
+from test_repository_reports import copy_of_stopped, put_in_place
+from test_second_repository import (
+    SMALL_LOG,
+    await_second,
+    complete,
+    pay,
+    second_of,
+    write_until_present_log_is_deleted,
+)
+from test_second_repository_mishaps import restart_with
+from test_slots import create_slot, first_transaction
+
+
+def with_second(new_shard, folder, *settings):
+    shard = new_shard().up(standbys=0, settings=[f"second_repo={folder / 'far'}", *settings])
+    shard.sql(Payments.TABLE)
+    shard.run("backup", "create")
+    await_second(shard)
+    return shard
+
+
+def await_stored_counts(shard):
+    """The second write from now holds all that the node knows now."""
+    file, seen = shard.dir / "n1/repository-tally", set()
+    eventually("it has stored its counts", lambda: seen.add(file.read_bytes()) or len(seen) > 2)
+
+
+def await_log_in_second(shard):
+    goal = shard.saved()
+    eventually("the second has the log", lambda: position(second_of(shard)["archived_lsn"]) >= goal)
+    return goal
+
+
+def test_an_old_copy_of_the_second_is_known_after_all_nodes_have_stopped(new_shard, folder):
+    shard = with_second(new_shard, folder)
+    copy_of_stopped(shard, folder / "far", folder / "old")
+    await_stored_counts(shard)
+    shard.down()
+    put_in_place(folder / "old", folder / "far")
+    assert "old copy" in shard.refusal("restore", "--second", "--dry-run")
+    shard.run("cluster", "up")
+    eventually("the primary refuses it", lambda: "old copy" in str(second_of(shard)["error"]))
+    shard.run("backup", "init", "--second")
+    await_second(shard)
+
+
+def test_a_restore_knows_an_old_copy_while_no_node_answers(lone_node, folder):
+    copy_of_stopped(lone_node, lone_node.dir / "repo", folder / "old")
+    await_stored_counts(lone_node)
+    lone_node.down()
+    lone_node.run("restore", "--dry-run")
+    put_in_place(folder / "old", lone_node.dir / "repo")
+    assert "old copy" in lone_node.refusal("restore", "--dry-run")
+
+
+def test_a_restore_does_not_end_where_the_other_repository_goes_on(new_shard, folder):
+    shard = with_second(new_shard, folder)
+    (shard.dir / "repo").rename(folder / "away")
+    pay(shard, 1)
+    goal = await_log_in_second(shard)
+    shard.kill("n1")
+    (folder / "away").rename(shard.dir / "repo")
+    assert "has the log up to" in shard.refusal("restore", "--dry-run")
+    assert position(shard.json("restore", "--second", "--dry-run")["target_lsn"]) >= goal
+
+
+@pytest.mark.parametrize("second_is_away", [False, True])
+def test_the_second_does_not_restore_what_a_rollback_has_just_given_up(new_shard, folder, second_is_away):
+    shard = with_second(new_shard, folder)
+    good = shard.json("restore-point", "good")["lsn"]
+    pay(shard, 1)
+    await_second(shard)
+    shard.run("cluster", "stop", "n1")
+    shutil.rmtree(shard.dir / "n1")
+    shard.run("restore", "--to-name", "good", "--into", shard.dir / "n1")
+    if second_is_away:
+        (folder / "far").rename(folder / "away")
+    shard.run("rollback", "n1", "--yes")
+    if second_is_away:
+        (folder / "away").rename(folder / "far")
+        assert "has given up its log" in shard.refusal("restore", "--second", "--dry-run")
+    else:
+        assert shard.json("restore", "--second", "--dry-run")["target_lsn"] == good
+    given_up = shard.json("restore", "--second", "--dry-run", "--timeline", 1)
+    assert position(given_up["target_lsn"]) > position(good)
+
+
+def test_scheduled_verification_finds_damage_in_the_second(new_shard, folder):
+    shard = with_second(new_shard, folder, f"verify_dir={folder}")
+    piece = next(folder.glob("far/backups/*/pages/*"))
+    contents = bytearray(piece.read_bytes())
+    contents[len(contents) // 2] ^= 1
+    piece.write_bytes(contents)
+    shard.run("settings", "set", "verify_interval=1s")
+    eventually("status names it", lambda: piece.name in str(second_of(shard)["error"]))
+
+
+def test_the_schedule_goes_on_in_the_second_while_the_first_is_away(new_shard, folder):
+    shard = with_second(new_shard, folder, "backup_keep=0")
+    shard.run("settings", "set", "backup_at=00:00", "backup_interval=2s")
+    (shard.dir / "repo").rename(folder / "away")
+    pay(shard, 1)
+
+    def only_in_second():
+        return set(complete(shard, "--second")) - {each.name for each in folder.glob("away/backups/*")}
+
+    taken = min(eventually("a backup is taken", only_in_second))
+    (folder / "away").rename(shard.dir / "repo")
+    eventually("the first gets it too", lambda: taken in complete(shard))
+    shard.run("restore", "--second", "--backup", taken, "--into", folder / "restored")
+
+
+def test_the_archives_delay_outlasts_a_restart_while_the_repository_is_away(new_shard, folder):
+    shard = new_shard().up(standbys=1, settings=[*SMALL_LOG, STEADY])
+    write_until_present_log_is_deleted(shard)
+    (shard.dir / "repo").rename(folder / "away")
+    shard.sql(Payments.TABLE)
+
+    def delay():
+        node = shard.node(shard.primary())
+        return node.get("archive_error") and node["archive_delay_seconds"]
+
+    eventually("the archive is late", lambda: (delay() or 0) > 5)
+    shard.run("cluster", "stop", "n2")
+    shard.kill("n1")
+    shard.run("cluster", "up")
+    assert eventually("the primary knows that archiving fails", delay) > 5
+
+
+def test_a_second_that_is_added_gets_the_log_of_a_slot_that_is_behind_every_backup(new_shard, folder):
+    shard = new_shard().up(standbys=0, settings=SMALL_LOG)
+    shard.sql(Payments.TABLE)
+    shard.sql("CREATE PUBLICATION ledger FOR TABLE payments")
+    shard.run("backup", "create")
+    create_slot(shard)
+    pay(shard, 1)
+    write_until_present_log_is_deleted(shard)
+    expire = ("backup", "expire", "--keep", 1, "--grace", "0s")
+    shard.run("backup", "create")
+    shard.run(*expire)
+    node = restart_with(shard, second_repo=folder / "far")
+    await_second(node)
+    eventually("the second expires", lambda: node.run(*expire, "--second", check=False).returncode == 0)
+
+    config = shard.dir / "n1.toml"
+    config.write_text(config.read_text().replace("second_repo = ", "repo = "))
+    node = restart_with(shard)
+    node.run("backup", "init")
+    node.await_archive()
+    assert first_transaction(node.conninfo())
