@@ -136,7 +136,7 @@ def test_the_archives_delay_outlasts_a_restart_while_the_repository_is_away(new_
 def test_a_second_that_is_added_gets_the_log_of_a_slot_that_is_behind_every_backup(new_shard, folder):
     shard = new_shard().up(standbys=0, settings=SMALL_LOG)
     shard.sql(Payments.TABLE)
-    shard.sql("CREATE PUBLICATION ledger FOR TABLE payments")
+    shard.sql("CREATE PUBLICATION feed FOR TABLE payments")
     shard.run("backup", "create")
     create_slot(shard)
     pay(shard, 1)

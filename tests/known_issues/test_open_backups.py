@@ -1,6 +1,10 @@
-"""Open bugs of kept backups."""
+"""Open bugs of backups and restores."""
+
+import shutil
+import subprocess
 
 import harness
+from harness import PROGRAM, eventually, position, tideline
 from known_issues import known_issue, shows_the_bug
 
 
@@ -12,3 +16,32 @@ def test_the_last_release_releases_a_kept_backup_or_refuses(lone_node):
         release = lone_node.run("backup", "keep", kept, "--release", check=False)
     with shows_the_bug():
         assert release.returncode != 0 or "kept by hand" not in lone_node.run("backup", "list").stdout
+
+
+@known_issue("a restore that can reach only an old copy of the repository succeeds without the later commits")
+def test_a_restore_with_nothing_but_an_old_copy_knows_what_it_lacks(lone_node, folder):
+    lone_node.await_archive()
+    lone_node.down()
+    shutil.copytree(lone_node.dir / "repo", folder / "old")
+    lone_node.run("cluster", "up")
+    lone_node.sql("CREATE TABLE later (id int)")
+    lone_node.await_archive()
+    with shows_the_bug():
+        assert tideline("restore", "--repo", folder / "old", "--dry-run", check=False).returncode != 0
+
+
+@known_issue("`backup create` waits for the first repository, although the second is there")
+def test_a_backup_by_hand_goes_to_the_second_while_the_first_is_away(new_shard, folder):
+    shard = new_shard().up(standbys=0, settings=[f"second_repo={folder / 'far'}"])
+
+    def second_has_log():
+        second = shard.status()["second_repo"]
+        return second and position(second["archived_lsn"]) > 0
+
+    eventually("the second is begun", second_has_log)
+    (shard.dir / "repo").rename(folder / "away")
+    with subprocess.Popen([PROGRAM, "backup", "create", *shard.flags], stderr=subprocess.PIPE, text=True) as backup:
+        waits = any("Waiting up to" in line for line in backup.stderr)
+        backup.kill()
+    with shows_the_bug():
+        assert not waits

@@ -82,7 +82,7 @@ void run(Standing& standing, Links& links, const std::shared_ptr<repo::Repositor
   bool failed_before = false;
   for (std::size_t looks_overdue = 0; await_next_look(links, stop);) {
     const auto rank = links.joined && standing.view().serving() ? rank_of(links) : std::nullopt;
-    const Result<bool> due = rank ? is_due(links, link, stop) : false;
+    const Result<bool> due = rank ? is_due(links, repository, stop) : false;
     if (!std::exchange(failed_before, !due) && !due && !stop.stop_requested())
       report_warning("verify.delayed", "{}", due.error().message);
     if (!due) continue;
@@ -99,7 +99,7 @@ void run(Standing& standing, Links& links, const std::shared_ptr<repo::Repositor
         if (leads_others(standing.view())) ended.request_stop();
       }
     });
-    const Result<> verified = verify_now(links, link, ended.get_token());
+    const Result<> verified = verify_now(links, repository, ended.get_token());
     is_busy = false;
     if (verified || ended.stop_requested()) continue;
     report_warning("verify.delayed", "{}", verified.error().message);

@@ -1,0 +1,15 @@
+# A copy of a shard's whole disks expired the original's backups
+
+**Found by** the outside check of backups.
+
+**How it showed.** The copy ran with the same `repo` while the original was off. After the grace, none of the original's backups was left.
+
+**Cause.** [No node can tell such a copy from a restart](../grace-before-expiry.md). That argument stands. But it assumed that a shard must one day expire what it had before a restart, or else fill its repository.
+
+**Fix.** A copy of disks has no memory. Each node keeps a word in its machine's memory, and takes it from any member that has it. A primary that finds it nowhere places a pin before its first pulse. That pin holds the backups and the log of all earlier timelines, in both repositories, until an operator releases it. Later backups and log expire as usual, so the repository does not grow without end.
+
+Stopping all expiry until `backup claim` was weighed again, and would fill the repository after each power cut. Pinning after every restart of all processes would add nothing, since a copy has to boot.
+
+**Test.** `test_booted_shard.py` and `TwoRepositories.BothSpareAPossibleOriginalAndExpireTheRest`.
+
+**Cost.** Each boot of all machines at once, and so each reboot of a single node, keeps up to one more window of backups and log until someone runs `backup unpin`. That holds in a full repository too. Disks that only 0.5.0 has run on get no pin.

@@ -1,0 +1,15 @@
+# A restore trusted a repository that was behind
+
+**Found by** the outside check of backups.
+
+**How it showed.** With no node running, a restore from an old copy, or from one of two repositories that had been away, succeeded without the later commits. Just after a rollback, the second gave the abandoned history.
+
+**Cause.** The command asked only nodes that ran, and never the other repository. A rollback claimed only the first.
+
+**Fix.** A command that is given the shard also reads the counts in the data folders on its machine. `restore` looks at the other repository, and refuses if that has more log, or has given up the target. A rollback claims both.
+
+**What no restore can know.** Take two runs. In one, the shard dies for good at some moment. In the other, its repository is copied or cut off at that moment, and the shard goes on. The repository's objects are the same in both. A restore that can reach nothing else must succeed in the first run, and so does in the second. That is the case with `--repo` alone. If a known other repository does not answer, the plan says so.
+
+**Test.** `test_one_repository_behind.py`.
+
+**Cost.** A restore waits up to 15 s for the other repository, and some seconds for its own to draw level. A second that hangs adds up to 10 s to a rollback.
