@@ -509,6 +509,19 @@ TEST_F(TwoRepositories, BothSpareAPossibleOriginalAndExpireTheRest) {
     EXPECT_THAT(ids_of(must(expire(*repository, 1, false, {})).removed), ElementsAre("a"));
 }
 
+TEST_F(TwoRepositories, TheFirstLogOfAPossibleOriginalMakesNoFalseGap) {
+  const Lsn last = shard.commit_many(5);
+  shard.archive_all();
+  shard.archiver.reset();
+  shard.first.crash();
+  shard.lead(shard.first);
+  must(pin_for_original(*first, shard.primary->log->history().newest().number, {}));
+  for (const char* id : {"a", "b", "c", "d"}) take(shard, id);
+  EXPECT_GT(must(expire(*first, 1, false, {})).log_objects_removed, 0U);
+  EXPECT_TRUE(shard.restores({.lsn = last}, last));
+  EXPECT_THAT(must(Inspector().look(*first, Lsn(), 1000, {})).losses.describe(), IsEmpty());
+}
+
 TEST_F(TwoRepositories, AnExpiryThatIsCutShortLeavesNoVersionBehind) {
   if (Minio::shared() == nullptr) GTEST_SKIP() << "minio is not installed";
   const std::string bucket = "cut-" + random_hex(4);

@@ -96,6 +96,12 @@ Result<BackupInfo> entry_for(Repository& repository, const std::string& id, cons
   return info;
 }
 
+// Expiry keeps the chunk that reaches its cut. The first log may stay too, for a possible original.
+Result<bool> has_hole_before(Lsn cut, ArchiveIndex& archive) {
+  const std::optional<Chunk> kept = TRY(archive.covering(Lsn(cut.offset() - 1)));
+  return !kept || (kept->start != Lsn() && !TRY(archive.covering(Lsn(kept->start.offset() - 1))));
+}
+
 }  // namespace
 
 Result<> BackupInfo::require_in_place() const {
@@ -200,7 +206,8 @@ Result<Overview> overview(Repository& repository, const std::stop_token& stop) {
     const auto from_zero = [](const ArchiveIndex::Stream& stream) { return stream.name.first == Lsn(); };
     if (std::ranges::none_of(archive.streams(), from_zero)) return {};
     const auto first = TRY(archive.covering(Lsn()));
-    seen.from_beginning = first || TRY(archive.expired_before()) == Lsn();
+    const Lsn cut = TRY(archive.expired_before());
+    seen.from_beginning = cut == Lsn() || (first && !TRY(has_hole_before(cut, archive)));
     if (first) seen.first_time = first->latest;
     return {};
   };
