@@ -54,6 +54,11 @@ class TwoRepositories : public testing::Test {
     shard.repository = first;
     return restored;
   }
+  void restart() {
+    shard.archiver.reset();
+    shard.first.crash();
+    shard.lead(shard.first);
+  }
   // Another node then leads, from before all that `meanwhile` logs.
   void abandon(const std::function<void()>& meanwhile) {
     shard.second.follow(shard.first);
@@ -488,9 +493,7 @@ TEST_F(TwoRepositories, BothSpareAPossibleOriginalAndExpireTheRest) {
   shard.archive_all();
   must(catch_up());
   archiver.reset();
-  shard.archiver.reset();
-  shard.first.crash();
-  shard.lead(shard.first);
+  restart();
   must(pin_for_original(*first, shard.primary->log->history().newest().number, {}));
   start_archiver();
   for (const char* id : {"b", "c", "d"}) take(shard, id);
@@ -512,9 +515,7 @@ TEST_F(TwoRepositories, BothSpareAPossibleOriginalAndExpireTheRest) {
 TEST_F(TwoRepositories, TheFirstLogOfAPossibleOriginalMakesNoFalseGap) {
   const Lsn last = shard.commit_many(5);
   shard.archive_all();
-  shard.archiver.reset();
-  shard.first.crash();
-  shard.lead(shard.first);
+  restart();
   must(pin_for_original(*first, shard.primary->log->history().newest().number, {}));
   for (const char* id : {"a", "b", "c", "d"}) take(shard, id);
   EXPECT_GT(must(expire(*first, 1, false, {})).log_objects_removed, 0U);
@@ -548,6 +549,18 @@ TEST_F(TwoRepositories, AnExpiryThatIsCutShortLeavesNoVersionBehind) {
   must(must(S3Client::open(bucket, options.s3))
            ->send({"GET", "", {{"versions", ""}, {"prefix", "backups/a/"}}}, versions, {}));
   EXPECT_FALSE(versions.view().contains("<Version>"));
+}
+
+TEST_F(TwoRepositories, ATimelineFromBeforeTheSecondRestoresFromIt) {
+  take(shard, "a");
+  const Lsn last = shard.commit_many(5);
+  shard.archive_all();
+  restart();
+  shard.archive_all();
+  add_second();
+  must(catch_up());
+  shard.repository = second;
+  EXPECT_TRUE(shard.restores({.lsn = last, .backup = "a", .timeline = {1}}, last));
 }
 
 }  // namespace

@@ -94,7 +94,36 @@ Result<bool> has_chunks(Repository& repository, const StreamName& stream, const 
   return false;
 }
 
+// A second repository gets older log in the streams of whichever timeline fills it. Empty if none has it.
+Result<History> history_within_later(Repository& repository, const std::vector<StreamName>& streams,
+                                     const std::function<bool(Timeline)>& is_named,
+                                     const std::stop_token& stop) {
+  History found;
+  for (Timeline last; const StreamName& stream : streams) {
+    if (stream.timeline == last) continue;
+    const Result<History> later = load_history(repository, stream, stop);
+    if (!later && is_about_contents(later.error())) continue;
+    if (!later) return fail(later.error());
+    last = stream.timeline;
+    for (const auto& [timeline, start] : later->entries()) {
+      if (!is_named(timeline)) continue;
+      if (!found.entries().empty()) TRY(require_one_timeline({{found.newest()}, {timeline}}));
+      found = history_of(timeline, *later);
+    }
+  }
+  return found;
+}
+
 }  // namespace
+
+History history_of(Timeline timeline, const History& history) {
+  History then;
+  for (const auto& [each, start] : history.entries()) {
+    then = then.branch(each, start);
+    if (each == timeline) return then;
+  }
+  return {};
+}
 
 bool Claim::allows(const History& other) const {
   return (history.entries().empty() || descends(other, history.newest())) &&
@@ -162,7 +191,9 @@ Result<ArchiveIndex> ArchiveIndex::open_timeline(Repository& repository, std::ui
     const History claimed = TRY(load_claim(repository, folder.claims, stop)).history;
     if (is_named(claimed.newest())) chosen = claimed;
   }
-  if (!chosen && number != 0) return fail(ErrorCode::kNotFound, "the archive has no timeline {}", number);
+  if (!chosen && number != 0) chosen = TRY(history_within_later(repository, folder.streams, is_named, stop));
+  if (number != 0 && chosen->entries().empty())
+    return fail(ErrorCode::kNotFound, "the archive has no timeline {}", number);
   ArchiveIndex index = TRY(over(folder.streams, repository, chosen.value_or(claim.history), stop));
   index.claim_ = std::move(claim);
   return index;

@@ -28,6 +28,9 @@ struct Claim {
   [[nodiscard]] bool allows(const History& other) const;
 };
 
+// As it was while that timeline was the newest. Empty if it is not part of `history`.
+[[nodiscard]] History history_of(Timeline timeline, const History& history);
+
 // Which chunk holds each position of one history. It lists folders only as it needs them and remembers
 // few, so neither time nor memory grows with the archive. Open another to see newer chunks. For one thread.
 class ArchiveIndex {

@@ -11,16 +11,6 @@ namespace {
 
 constexpr std::size_t kStreamsWithMendedHistories = 64;
 
-// As it was while that timeline was the newest. Empty if it is not part of `history`.
-History history_of(Timeline timeline, const History& history) {
-  History then;
-  for (const auto& [each, start] : history.entries()) {
-    then = then.branch(each, start);
-    if (each == timeline) return then;
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<> put_histories_back(Repository& repository, const ArchiveIndex& archive,
