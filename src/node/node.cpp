@@ -433,8 +433,9 @@ Result<std::unique_ptr<Node>> Node::start(const Config& from_file) {
   const PeerIdentity identity = TRY(peer_identity(config, ""));
   if (!config.repo.empty()) TRY(repo::Repository::open(repository_options(config)));
   if (!config.second_repo.empty()) {
-    if (const auto second = repo::Repository::open(repository_options(config.for_second())); !second)
-      return fail(second.error().context("second_repo, whose settings all begin with second_"));
+    const auto second = repo::Repository::open(repository_options(config.for_second()));
+    if (!second) return fail(second.error().context("second_repo, whose settings all begin with second_"));
+    TRY(require_key_for_second(config, **second));
   }
   auto control = TRY(Control::open(config.data_dir, Control::IfDamaged::kAwaitResync));
   auto clients = TRY(pgwire::Server::start({.listen = config.client_listen,
