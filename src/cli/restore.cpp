@@ -4,13 +4,16 @@
 #include <charconv>
 
 #include "cli/commands.h"
+#include "cli/other_repository.h"
 #include "cli/output.h"
 #include "cli/shard_link.h"
 #include "log/data_folder.h"
 #include "node/config/repo_settings.h"
 #include "node/config/units.h"
 #include "node/parts/settings_keeper.h"
+#include "node/repository/last_place.h"
 #include "node/repository/origin_link.h"
+#include "node/repository/tally_file.h"
 #include "node/roles/carried_numbers.h"
 #include "runtime/task.h"
 
@@ -122,6 +125,35 @@ bool learn_of_stop(const ShardChoice& shard, const Config& config, repo::Restore
   return true;
 }
 
+Result<repo::RestorePlan> make_plan(const RestoreFlags& flags, const Config& config,
+                                    repo::Repository& repository) {
+  const repo::RestoreTarget target = TRY(flags.target.target());
+  const repo::Planning planning = flags.dry_run ? repo::Planning::kQuick : planning_for(flags.demand);
+  if (flags.repo.second)
+    return plan_beside(TRY(flags.repo.shard.load_for_repo("")), repository, target, planning);
+  if (flags.repo.url.empty() && !config.second_repo.empty())
+    return plan_beside(config.for_second(), repository, target, planning);
+  return repo::plan_restore(repository, target, {}, planning);
+}
+
+// What the shard's nodes on this machine have stored, whether or not they run.
+std::uint64_t count_on_disks(const ShardChoice& shard, const std::string& url) {
+  const Result<ShardLink> link = ShardLink::open(shard);
+  if (!link) return 0;
+  std::vector<Config> nodes = {link->config()};
+  if (const std::optional<LocalShard>& local = link->local()) {
+    for (const std::string& name : local->node_names())
+      nodes.push_back(local->node_config(name).value_or(Config()));
+  }
+  std::uint64_t count = 0;
+  for (const Config& node : nodes) {
+    if (node.data_dir.empty()) continue;
+    const TallyFile stored = TallyFile::read(node.data_dir).value_or(TallyFile());
+    count = std::max(count, LastPlace(node).get().url == url ? stored.count : stored.count_of_second(url));
+  }
+  return count;
+}
+
 Result<> restore(const RestoreFlags& flags) {
   if (flags.into.empty() && !flags.dry_run) {
     return fail(ErrorCode::kInvalid, "name the new data folder with --into DIR, or add --dry-run");
@@ -134,9 +166,7 @@ Result<> restore(const RestoreFlags& flags) {
   const Config config = TRY(flags.repo.load());
   const auto repository = TRY(open_repository(config, kUrgency));
   TRY(flags.repo.require_no_old_copy(*repository));
-  const repo::RestorePlan plan =
-      TRY(repo::plan_restore(*repository, TRY(flags.target.target()), {},
-                             flags.dry_run ? repo::Planning::kQuick : planning_for(flags.demand)));
+  const repo::RestorePlan plan = TRY(make_plan(flags, config, *repository));
   if (!flags.json) {
     fmt::print("{}", describe(plan));
     (void)std::fflush(stdout);
@@ -278,6 +308,7 @@ std::map<std::string, Json> RepoChoice::ask_nodes(std::string_view operation, co
 
 Result<> RepoChoice::require_no_old_copy(repo::Repository& repository) const {
   repo::Tally tally;
+  if (url.empty()) tally.learn(count_on_disks(shard, repository.url()));
   for (const auto& [node, status] : ask_nodes("status"))
     tally.learn(status.value("repo_counts", Json::object()).value(repository.url(), std::uint64_t{0}));
   TRY(repository.connect({}));

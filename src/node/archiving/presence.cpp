@@ -1,6 +1,8 @@
 #include "node/archiving/presence.h"
 
+#include "base/logging.h"
 #include "node/config/repo_settings.h"
+#include "repo/restore/pin.h"
 
 namespace tideline {
 namespace {
@@ -32,6 +34,18 @@ std::optional<repo::SlotNames> names_of_slots(Service& service,
   first(*keeper);
   std::set<std::string> before_loss = keeper->names_before_loss();  // First, as they become present ones.
   return repo::SlotNames{keeper->lasting_names(), std::move(before_loss)};
+}
+
+Result<> protect_original(Links& links, Timeline timeline, const std::stop_token& stop) {
+  TallyKeeper& keeper = links.repo.tally_keeper();
+  if (keeper.all_have_booted(stop) && links.settings.current().backup_grace_intervals != 0) {
+    TRY(repo::pin_for_original(*links.repo.repository(), timeline.number, stop));
+    report_warning("backup.pinned",
+                   "every machine has booted, so this may be a copy of the shard. Earlier backups stay until "
+                   "their pin is released; see `tideline status`");
+  }
+  keeper.settle_boot();
+  return {};
 }
 
 }  // namespace
@@ -71,6 +85,7 @@ std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, R
                                                Service& service) {
   repo::Presence::Primary primary = pulsing_primary(storage, links, sender, archiver, service);
   primary.settle = [&link] { link.tally_keeper().home().settle(); };
+  primary.protect_original = std::bind_front(protect_original, std::ref(links), primary.history.newest());
   primary.oldest_log = std::bind_front(oldest_log_of_members, std::ref(storage), std::ref(links));
   primary.seen_before = storage.released() != Lsn()
                             ? storage.released()

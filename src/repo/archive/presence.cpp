@@ -104,6 +104,7 @@ Result<bool> Presence::beat(const std::stop_token& stop) {
   }
 
   if (pulse_.admitted) TRY(clock_.store_steps(*repository_, stop));
+  if (pulse_.admitted && primary_.protect_original) TRY(primary_.protect_original(stop));
   ++pulse_.count;
   TRY(store_pulse(*repository_, pulse_, stop));
   if (primary_.slots_are_spared && knows_slots_) primary_.slots_are_spared(pulse_.slots_need);

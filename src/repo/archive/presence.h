@@ -35,6 +35,8 @@ class Presence {
     // Optional. Until it knows, what its predecessors said holds.
     std::function<std::optional<Lsn>()> slots_need;
     std::function<void(Lsn)> slots_are_spared;  // Optional. Hears that need once it is stored.
+    // Optional. Runs before each pulse of a history that may be archived.
+    std::function<Result<>(const std::stop_token&)> protect_original;
     // Optional. Gives the names for a pulse, once it can, and takes those of the last. `hurry` asks for
     // another.
     std::function<std::optional<SlotNames>(const SlotNames& last, std::stop_source hurry)> name_slots;
