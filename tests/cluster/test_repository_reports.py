@@ -115,8 +115,11 @@ def test_a_plain_repository_may_be_second_to_its_encrypted_successor(new_shard, 
     restart_with(f'repo = "{new}"\nrepo_key_file = "{key}"\nsecond_repo = "{old}"\n')
     node.run("backup", "init")
     await_second(node)
-    with pytest.raises(AssertionError, match="needs a key too"):
-        restart_with(f'repo = "{new}"\nrepo_key_file = "{key}"\nsecond_repo = "{folder / "plain"}"\n')
+    restart_with(f'repo = "{new}"\nrepo_key_file = "{key}"\nsecond_repo = "{folder / "plain"}"\n')
+    eventually(
+        "the node ends",
+        lambda: "tideline: the first repository is encrypted" in (shard.dir / "n1.log").read_text(),
+    )
     assert "needs a key too" in node.refusal("backup", "init", "--second")
     assert not (folder / "plain").exists()
 

@@ -130,15 +130,18 @@ class Verifier {
   }
 
   Result<> read_every_object() {
+    const std::vector<BackupInfo> backups = TRY(list_backups(*repository_, stop_));
     std::vector<std::string> folders = {kLogFolder, kBackupsFolder, kRunsFolder, kReportsFolder};
     for (std::size_t i = 0; i < folders.size(); ++i) {
       const Listing listing = TRY(list_own(folders[i]));
       for (const auto& object : listing.objects) progress_.total += object.bytes;
-      for (const std::string& name : listing.folders) folders.push_back(folders[i] + '/' + name);
+      for (const std::string& name : listing.folders) {
+        // check_structure() names one that is refused.
+        if (std::string inner = folders[i] + '/' + name; !is_refused(inner, backups))
+          folders.push_back(std::move(inner));
+      }
     }
-    const std::vector<BackupInfo> backups = TRY(list_backups(*repository_, stop_));
     for (const std::string& folder : folders) {
-      if (is_refused(folder, backups)) continue;  // check_structure() names it.
       Listing listing = TRY(list_own(folder));
       std::erase_if(listing.objects, [&](const Listing::Object& object) {
         return listing.cold.contains(object.name) && may_be_cold(folder, object.name, backups);
