@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "repo/backup/kept_marks.h"
 #include "repo/fixture.h"
 #include "repo/upkeep/expire.h"
 #include "repo/upkeep/inspection.h"
@@ -85,6 +86,7 @@ TEST_F(LongKeep, OneThatIsMovedAwayListsAsColdAndKeepsItsLog) {
   expire_to(1);
   for (const std::string id : {"a", "b"}) {
     std::filesystem::rename(shard.root() / "backups" / id, shard.dir.path() / id);
+    must(set_cold(*shard.repository, id, true, {}));
     EXPECT_THAT(expire_to(1), ElementsAre("a", "b", "e"));
     EXPECT_TRUE(inspect().is_cold(shard.listed("b")));
     EXPECT_THAT(shard.plan({.backup = "b"}).error().message, HasSubstr("cold storage"));
@@ -151,6 +153,31 @@ TEST_F(LongKeep, ExpirySeesABackupThatIsKeptAfterItHasChosen) {
   });
   EXPECT_EQ(expire(*shard.repository, 1, false, {}).error().code, ErrorCode::kConflict);
   EXPECT_THAT(expire_to(1), ElementsAre("a", "b", "e"));
+}
+
+TEST_F(LongKeep, AFolderThatIsGoneWithoutAWordIsLost) {
+  must(keep_backup(*shard.repository, "c", {}));
+  EXPECT_TRUE(fails_with(set_cold(*shard.repository, "c", true, {}), ErrorCode::kInvalid));
+  expire_to(1);
+  std::filesystem::rename(shard.root() / "backups/c", shard.dir.path() / "c");
+  EXPECT_THAT(expire_to(1), ElementsAre("c", "e"));
+  EXPECT_THAT(inspect().losses.describe(), ElementsAre(HasSubstr("backups/c is missing")));
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("backups/c is missing")));
+  std::filesystem::rename(shard.dir.path() / "c", shard.root() / "backups/c");
+  EXPECT_TRUE(shard.restores({.backup = "c"}, shard.listed("c").end));
+}
+
+TEST_F(LongKeep, OnlyAMarkThatTheLastReleaseLeftPassesForAnExpiry) {
+  Keep keep(1);
+  keep.months = 84;
+  expire_to(keep);
+  const BackupInfo monthly = shard.listed("a");
+  must(remove_tree(shard.root() / "backups/a"));
+  ArchiveIndex archive = must(ArchiveIndex::open_timeline(*shard.repository, 0, {}));
+  must(shard.repository->remove(must(archive.covering(Lsn(monthly.end.offset() - 1)))->key, {}));
+  EXPECT_TRUE(inspect().why_broken(monthly));
+  must(remove_mark(*shard.repository, KeptMark::kWillOutliveLog, monthly, {}));
+  EXPECT_THAT(ids_of(must(list_backups(*shard.repository, {}))), testing::Not(testing::Contains("a")));
 }
 
 }  // namespace

@@ -139,6 +139,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
     if (links_.repo.second())
       second_ = std::make_unique<SecondLead>(storage_, links_, *sender_, *archiver_, service_,
                                              retention(WhichRepo::kSecond));
+    if (second_) second_->stand_in_for(*presence_, instance.backups_into(links_.repo.second()), schedule);
     const repo::Scheduler::Policy policy{schedule, retention(WhichRepo::kFirst), links_.repo.second()};
     scheduler_ =
         repo::Scheduler::start(links_.repo.repository(), *instance.backups(), policy,
