@@ -44,6 +44,6 @@ rule a repository with room for just the old retention would never have complete
 
 ## What is left
 
-A copy that runs for longer than both the grace and the window, fills the repository, or is told `--grace 0s` still removes the original's backups. So does an expiry run by 0.4.0. `docs/guarantees.md` has the condition.
+A copy that ran for longer than both the grace and the window, or filled the repository, still removed the original's backups. [A pin](bugs/copy-of-whole-disks-expired-backups.md) now prevents that.
 
 **Tests.** `Restarted.*`, `test_a_copy_of_whole_disks_cannot_expire_the_originals_backups`.
