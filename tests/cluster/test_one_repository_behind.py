@@ -111,6 +111,7 @@ def test_the_schedule_goes_on_in_the_second_while_the_first_is_away(new_shard, f
         return set(complete(shard, "--second")) - {each.name for each in folder.glob("away/backups/*")}
 
     taken = min(eventually("a backup is taken", only_in_second))
+    pay(shard, 2)  # A later backup of the same state would make the copy needless.
     (folder / "away").rename(shard.dir / "repo")
     eventually("the first gets it too", lambda: taken in complete(shard))
     shard.run("restore", "--second", "--backup", taken, "--into", folder / "restored")
