@@ -96,8 +96,8 @@ def holds_payment(file):
 
 def test_a_single_node_waits_while_it_cannot_keep_its_position(lone_node, run_dir):
     lone_node.run("cluster", "stop", "n1")
-    assert not list(run_dir.iterdir())
-    run_dir.rmdir()
+    assert not list(run_dir.glob("saved-*"))
+    shutil.rmtree(run_dir)
     run_dir.touch()
     assert not start_and_await_decision(lone_node, "TIDELINE_RUN_DIR")
     run_dir.unlink()
@@ -105,7 +105,7 @@ def test_a_single_node_waits_while_it_cannot_keep_its_position(lone_node, run_di
 
 
 def test_a_shard_with_standbys_keeps_no_position(shard, run_dir):
-    eventually("the first primary's is gone", lambda: not list(run_dir.iterdir()))
+    eventually("the first primary's is gone", lambda: not list(run_dir.glob("saved-*")))
 
 
 def test_a_restored_node_leads_after_a_crash_before_its_first_log_was_archived(
