@@ -66,7 +66,13 @@ void SecondInspection::put_back(const repo::Inspection& seen, const std::stop_to
     Lsn floor = seen.log_needed_from;
     for (const repo::ArchiveIndex::Stream& stream : target->streams())
       floor = std::min(floor, stream.name.first);
-    for (const repo::Gap& gap : seen.losses.gaps) {
+    // The inspection leaves out what a lost chunk held before the oldest backup, but a verification does not.
+    const Lsn kept_from = std::max(floor, target->expired_before().value_or(Lsn::max()));
+    std::vector<repo::Gap> gaps =
+        target->gaps(kept_from, std::min(seen.log_needed_from, seen.overview.archive_end))
+            .value_or(std::vector<repo::Gap>());
+    gaps.insert(gaps.end(), seen.losses.gaps.begin(), seen.losses.gaps.end());
+    for (const repo::Gap& gap : gaps) {
       if (!gap.cold) (void)copy.copy_log(*source, *target, floor, gap);
     }
   }
