@@ -66,6 +66,8 @@ void SecondInspection::put_back(const repo::Inspection& seen, const std::stop_to
     Lsn floor = seen.log_needed_from;
     for (const repo::ArchiveIndex::Stream& stream : target->streams())
       floor = std::min(floor, stream.name.first);
+    // It may have begun with a node's log that the first had expired, and that no backup needs.
+    floor = std::clamp(source->expired_before().value_or(floor), floor, seen.log_needed_from);
     // The inspection leaves out what a lost chunk held before the oldest backup, but a verification does not.
     const Lsn kept_from = std::max(floor, target->expired_before().value_or(Lsn::max()));
     std::vector<repo::Gap> gaps =
