@@ -2,7 +2,7 @@
 
 from harness import connect, eventually, sql
 from known_issues import known_issue, shows_the_bug
-from messages import SYNC, Wire, parse, query
+from messages import Wire, query
 from postgres import running_postgres
 
 
@@ -26,10 +26,14 @@ def test_variable_conflict_decides_an_ambiguous_name(lone_node):
         assert "E" not in replies
 
 
-@known_issue("FETCH cannot be prepared before its cursor exists")
-def test_a_fetch_can_be_prepared_first(lone_node):
+@known_issue("a qualified name gets 40001 for a newer namesake on the search path")
+def test_a_qualified_name_ignores_a_newer_namesake(lone_node):
+    lone_node.sql("CREATE SCHEMA books; CREATE SEQUENCE books.ids")
     with Wire(lone_node.conninfo()) as session:
-        replies = dict(session.ask(parse("next", "FETCH later") + SYNC))
+        session.ask(query("SET search_path = public, books"))
+        assert "E" not in dict(session.ask(query("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE pg_roles")))
+        lone_node.sql("CREATE SEQUENCE public.ids")
+        replies = dict(session.ask(query("SELECT nextval('books.ids')")))
     with shows_the_bug():
         assert "E" not in replies
 

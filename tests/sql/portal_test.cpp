@@ -322,6 +322,17 @@ TEST_F(PortalTest, ASuspendedFetchOutlivesItsCursor) {
   EXPECT_EQ(sql.tag, "FETCH 3");
 }
 
+TEST_F(PortalTest, FetchAndExecuteNeedWhatTheyNameOnlyOnceTheyAreBound) {
+  ASSERT_TRUE(session.parse("fetch", "FETCH c", {}));
+  ASSERT_TRUE(session.parse("execute", "EXECUTE s", {}));
+  EXPECT_TRUE(session.describe_statement("fetch"));
+  EXPECT_EQ(sql.execute("fetch"), "34000");
+  EXPECT_EQ(sql.execute("execute"), "26000");
+  given("BEGIN; DECLARE c CURSOR FOR SELECT 1; PREPARE s AS SELECT 2");
+  EXPECT_EQ(sql.execute("fetch"), "1");
+  EXPECT_EQ(sql.execute("execute"), "2");
+}
+
 TEST_F(PortalTest, ABoundFetchOrExecuteGivesTheColumnsThatItWasDescribedWith) {
   given("BEGIN; DECLARE c CURSOR FOR SELECT 1; PREPARE s AS SELECT 1");
   open("fetch", "FETCH c");

@@ -5,7 +5,16 @@ namespace tideline::sql {
 
 void Commands::describe_for_moment(Prepared& prepared) {
   Prepared::Origin origin{prepared.parameters, runtime_.settings.effects().as_of};
-  describe(prepared);
+  try {
+    describe(prepared);
+  } catch (const SqlError& error) {
+    // What FETCH or EXECUTE names need exist only at the Bind, which describes them again.
+    const Node* node = prepared.node;
+    if (node == nullptr || (!NODE_IS(*node, FETCH_STMT) && !NODE_IS(*node, EXECUTE_STMT))) throw;
+    if (error.state != sqlstate::kInvalidCursorName && error.state != sqlstate::kInvalidStatementName) throw;
+    if (std::ranges::count(prepared.parameters.types, TypeId::kUnknown) > 0) throw;
+    prepared.parameters.may_grow = false;
+  }
   if (runtime_.mode.in_past()) prepared.provisional.reset();  // Later transactions see no later definitions.
   if (prepared.plannable || !prepared.parameters.are_read_like(origin.given))
     prepared.origin = std::make_shared<const Prepared::Origin>(std::move(origin));
