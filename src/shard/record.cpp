@@ -80,6 +80,7 @@ Result<ShardRecord> record_of(const Json& sealed) {
   record.awaits_archive = json.value("awaits_archive", false);
   if (const std::string stopped_at = json.value("stopped_at", ""); !stopped_at.empty())
     record.stopped_at = Lsn(std::stoull(stopped_at));
+  record.clock_at_stop = WallTime(WallTime::duration(json.value("clock_at_stop", std::int64_t{0})));
   return record;
 }
 
@@ -223,6 +224,7 @@ Bytes ShardRecord::encode() const {
                      {"lost_repository", lost_repository},
                      {"lost_second_repository", lost_second_repository},
                      {"stopped_at", stopped_at ? std::to_string(stopped_at->offset()) : ""},
+                     {"clock_at_stop", clock_at_stop.time_since_epoch().count()},
                      {"generation", generation}};
   return text_of({{"version", upgraded ? kUpgradedRecordVersion : kRecordVersion},
                   {"crc32c", crc32c(text_of(json))},

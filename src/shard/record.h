@@ -98,6 +98,8 @@ struct ShardRecord {
   bool lost_second_repository = false;
   std::optional<Lsn> stopped_at;  // The primary has stopped, and acknowledged nothing past here.
 
+  WallTime clock_at_stop;  // Of the last primary that stopped. The leader of a rollback may be behind it.
+
   // Rises with each swap, so that a node notices an etcd that was restored from an older snapshot.
   std::uint64_t generation = 0;
   std::int64_t revision = 0;  // etcd's; not stored in the value.
@@ -126,6 +128,11 @@ struct ShardRecord {
     confirmed = false;
   }
   [[nodiscard]] std::uint64_t epoch_start() const { return epoch_of(generation); }
+
+  void set_stop(std::optional<Lsn> position, WallTime clock) {
+    stopped_at = position;
+    clock_at_stop = clock;
+  }
 
   // The rules for membership. Each changes nothing when it fails.
   [[nodiscard]] Result<> add_member(const Member& added);

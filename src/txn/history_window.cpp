@@ -38,7 +38,10 @@ Result<ListedCommit> commit_in(const Record& record) {
 
 }  // namespace
 
-void set_last_cut(Database& database, Lsn position) { database.parts().last_cut = position; }
+void set_last_cut(Database& database, Lsn position, WallTime shown_until) {
+  database.parts().last_cut = position;
+  database.parts().shown_until = shown_until;
+}
 
 HistoryWindow::HistoryWindow(Database::Parts& database, Primary& primary)
     : database_(database),
@@ -179,7 +182,7 @@ Result<> HistoryWindow::follow_predecessor(const Stretch& open) {
   }
   if (began_at_ + kLeastClockStep < latest)
     TRY(chronicle_.put_unclear(*primary_.space, open, {began_at_, latest}));
-  const UnclearTimes given_up{last_kept + 1us, began_at_};
+  const UnclearTimes given_up{last_kept + 1us, std::max(began_at_, database_.shown_until)};
   if (open.base > cut || TRY(chronicle_.is_unclear(given_up.from, cut + 1))) return {};
   return chronicle_.put_unclear(*primary_.space, open, given_up);
 }

@@ -15,8 +15,8 @@ namespace tideline::txn {
 struct Primary;
 
 // Before Database::start_writing(): the last place where the log was cut though clients had seen more of it,
-// as by a rollback.
-void set_last_cut(Database& database, Lsn position);
+// as by a rollback. They saw that at least until `shown_until`, by its primary's clock.
+void set_last_cut(Database& database, Lsn position, WallTime shown_until);
 
 // It reads the log behind the writers, so a commit does no work for it. Thread-safe.
 class HistoryWindow {

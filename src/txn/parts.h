@@ -62,7 +62,8 @@ struct Database::Parts {
 
   std::unique_ptr<Primary> owned_primary;
   // Set before `primary`. Last, as they run threads.
-  Lsn last_cut;  // See set_last_cut().
+  Lsn last_cut;  // For this and the next, see set_last_cut().
+  WallTime shown_until;
   std::unique_ptr<HistoryWindow> history;
   std::unique_ptr<Cleaner> cleaner;
 };

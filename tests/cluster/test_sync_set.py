@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import signal
 import ssl
 
@@ -124,15 +125,14 @@ def test_a_standby_that_outlives_its_removed_partner_saves_writes_again(shard):
     shard.sql("INSERT INTO payments VALUES (1, 5)")
 
 
-def fill_etcd(shard):
+def fill_etcd(shard, action="ACTIVATE"):
     port = int(psycopg.conninfo.conninfo_to_dict(shard.conninfo("n1"))["port"]) + 98
     secrets = shard.dir / "secrets"
     trust = ssl.create_default_context(cafile=secrets / "etcd-ca.crt")
     trust.load_cert_chain(secrets / "etcd.crt", secrets / "etcd.key")
     with contextlib.closing(http.client.HTTPSConnection("127.0.0.1", port, context=trust)) as etcd:
-        etcd.request(
-            "POST", "/v3/maintenance/alarm", '{"action": "ACTIVATE", "memberID": 1, "alarm": "NOSPACE"}'
-        )
+        alarm = {"action": action, "memberID": 1, "alarm": "NOSPACE"}
+        etcd.request("POST", "/v3/maintenance/alarm", json.dumps(alarm))
         assert etcd.getresponse().status == 200
 
 

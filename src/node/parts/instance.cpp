@@ -143,7 +143,7 @@ Result<> Instance::promote(LogSender& sender, const ShardRecord& record) {
   const auto cut = std::ranges::find_if(history.entries(), [&](const History::Entry& entry) {
     return entry.timeline.number >= std::max(record.last_loss(), record.last_rollback());
   });
-  if (cut != history.entries().end()) txn::set_last_cut(database_, cut->start);
+  if (cut != history.entries().end()) txn::set_last_cut(database_, cut->start, record.clock_at_stop);
   TRY(database_.start_writing());
   TRY(fault_point("promotion.before_bootstrap"));
   TRY(open_sql());

@@ -68,9 +68,8 @@ class Follower {
  private:
   // Leaves a receiver whose primary's history the log has adopted.
   Result<> prepare() {
-    ShardRecord record = *links_.records.known();
-    if (record.member(turn_.leader) == nullptr)
-      record = TRY(links_.records.refresh(turn_.stop));  // Just added.
+    if (links_.records.known()->member(turn_.leader) == nullptr) TRY(read_record());  // Just added.
+    const ShardRecord record = *links_.records.known();
     const Member* leader = record.member(turn_.leader);
     if (leader == nullptr) return fail(ErrorCode::kNotFound, "{} is not a member", turn_.leader);
     leader_ = *leader;
@@ -543,6 +542,7 @@ class Follower {
         // Under a heavy load, replay may never be idle enough to see this itself.
         ReplayTarget(instance.cache()).note_caught_up();
         serve_copies(standing_, links_, service_);
+        if (!await_sync_set(stop)) break;
         standing_.rejoined(repairs_.finish_rejoin());
         service_.let_clients_in(NodeState::kStandby, following());
         break;
@@ -550,6 +550,17 @@ class Follower {
       (void)replayed.wait(reached + 1, now() + kLagSampleGap, stop);
     }
     return {};
+  }
+
+  // No client may come in while writes are saved on one disk. The primary must hear before this that the node
+  // could serve, since it seats a far one only then.
+  bool await_sync_set(const std::stop_token& stop) {
+    for (Backoff pause(5ms, kDamageCheckGap); links_.records.known()->growing;) {
+      standing_.set_reason(following() + ", which has yet to record a synchronous standby in etcd", false);
+      if (service_.instance()->failure() || !sleep_for(pause.next(), stop)) return false;
+      (void)links_.records.refresh(stop);
+    }
+    return true;
   }
 
   Result<> make_room_for_resync(const std::stop_token& stop) {

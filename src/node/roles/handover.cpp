@@ -183,7 +183,7 @@ void record_stop(Storage& storage, Standing& standing, Links& links, std::option
   const Lsn stopped_at = std::max(drained_at.value_or(storage.log().saved().get()),
                                   storage.log().history().entries().back().start);
   const auto note_stop = [&](ShardRecord& record) -> Result<> {
-    if (leads(record)) record.stopped_at = stopped_at;
+    if (leads(record)) record.set_stop(stopped_at, wall_now());
     return {};
   };
   const auto stored = links.records.update(note_stop, TimeLimit(kLastRecordTime, {}).token());
@@ -216,7 +216,11 @@ Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links, cons
 Result<> force_failover(Standing& standing, Links& links, const std::optional<Losses>& accepted,
                         const Losses& lost) {
   const FailoverPlan plan = TRY(plan_forced_failover(standing, links, lost.members));
-  if (!plan.may_lose) {
+  // Such a primary can change the members only on a timeline that has given up all its witnesses.
+  const bool gives_up_witnesses = accepted && (accepted->repository || !links.repo.repository()) &&
+                                  standing.view().state == NodeState::kPrimary && !plan.unheard.empty() &&
+                                  plan.unheard.size() + 1 == links.records.known()->members.size();
+  if (!plan.may_lose && !gives_up_witnesses) {
     // Such a node still cannot lead if it is the last one left, which accepting the loss allows.
     const Result<> taken = take_over(standing, links, Mandate::kTakeOver, lost);
     if (taken || !accepted || taken.error().code != ErrorCode::kUnavailable) return taken;
@@ -225,7 +229,7 @@ Result<> force_failover(Standing& standing, Links& links, const std::optional<Lo
                 "saved writes past {} may exist only on {}; start that, or pass --accept-data-loss",
                 plan.log_end, fmt::join(plan.silent, " and "));
   }
-  if (plan.may_lose) TRY(account_for_members(plan.unheard, *accepted));
+  if (plan.may_lose || gives_up_witnesses) TRY(account_for_members(plan.unheard, *accepted));
   return take_over(standing, links, Mandate::kAcceptDataLoss, *accepted);
 }
 

@@ -117,7 +117,7 @@ Result<> give_notice(Links& links, const ShardRecord& record, const ShardRecord&
   return fail(
       ErrorCode::kUnavailable,
       "waiting for {}{} to witness the change of members; if that is lost for good, first run `tideline "
-      "failover --accept-data-loss`",
+      "failover --accept-data-loss --without-repository`",
       fmt::join(silent, " or "), links.repo.repository() ? ", or for the repository," : "");
 }
 

@@ -32,7 +32,7 @@ class RecordedStop {
     ShardRecord record = TRY(links_.records.refresh(stop));
     if (record.claimed != timeline_) return fail(ErrorCode::kStopped, "it no longer leads");
     if (!position && !record.stopped_at && sent_ == Sent::kRefused) return {};
-    record.stopped_at = position;
+    record.set_stop(position, wall_now());
     const auto swapped = links_.records.swap(record, stop);
     sent_ =
         std::max(sent_, !swapped && Etcd::is_refusal(swapped.error()) ? Sent::kRefused : Sent::kPerhapsTaken);
