@@ -75,7 +75,7 @@ class ChangeDecoder::State {
     notes.add(piece, record);
     memory_bytes_ += notes.memory_bytes();
     if (piece.kind == txn::NotePiece::Kind::kAborted) return forget(entry);
-    if (memory_bytes_ > options_.memory_bytes) spill_largest();
+    if (memory_bytes_ > options_.memory_bytes || !charge_.try_resize(memory_bytes_)) spill_largest();
   }
 
   void spill_largest() {
@@ -85,11 +85,13 @@ class ChangeDecoder::State {
     memory_bytes_ -= largest.memory_bytes();
     largest.spill(workspace_);
     memory_bytes_ += largest.memory_bytes();
+    (void)charge_.try_resize(memory_bytes_);
   }
 
   void forget(Open::iterator entry) {
     memory_bytes_ -= entry->second.memory_bytes();
     open_.erase(entry);
+    (void)charge_.try_resize(memory_bytes_);
   }
 
   void commit(const Record& record, const MessageSink& sink) {
@@ -128,6 +130,7 @@ class ChangeDecoder::State {
   Pgoutput output_;
   Open open_;
   std::size_t memory_bytes_ = 0;  // Of `open_`.
+  StreamCharge charge_{options_.account};
   std::vector<Mark> marks_;
   Lsn timeline_start_;
   Lsn watched_until_;

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "changes/stream_memory.h"
 
 namespace tideline::sql {
 class FormatContext;
@@ -26,6 +27,7 @@ struct DecoderOptions {
   Lsn restart;
   Lsn confirmed;                         // Commits that end at or before it are left out.
   std::size_t memory_bytes = 16 * kMiB;  // For open transactions. The rest goes to temporary files.
+  StreamAccount account;
 };
 
 // Takes one message, and the position for its XLogData. Only a Commit's reaches the end of its commit record,

@@ -45,21 +45,32 @@ ByteView NoteStream::peek(std::size_t bytes) {
 
 std::optional<NoteStream::Note> NoteStream::next() {
   while (read_ < size()) {
-    const ByteView head = peek(kLongestEntryHead);
+    const ByteView head = peek(kLongestEntryHead + kHeadBytes);
     Decoder in(head);
     const auto entry = in.get<txn::NoteEntry>();
     if (entry == txn::NoteEntry::kPlace) read_position_ = in.get<Lsn>();
     const std::uint64_t length = entry == txn::NoteEntry::kPlace ? 0 : in.get_varint();
     read_ += head.size() - in.rest().size();
     if (!in.ok() || length > size() - read_) throw malformed();
-    const ByteView bytes = peek(length);
+    const Extent extent{read_, length};
     read_ += length;
-    if (entry == txn::NoteEntry::kLargeValue) large_value_ = bytes;
+    if (entry == txn::NoteEntry::kLargeValue) large_value_ = extent;
     if (entry != txn::NoteEntry::kNote) continue;
     read_position_ = read_position_ + 1;
-    return Note{read_position_, bytes, large_value_};
+    return Note{read_position_, in.rest().substr(0, std::min(length, kHeadBytes)), extent, large_value_};
   }
   return std::nullopt;
+}
+
+ByteView NoteStream::read(Extent extent, Bytes& buffer) const {
+  const auto [offset, size] = extent;
+  if (offset >= file_bytes_) return ByteView(newest_).substr(offset - file_bytes_, size);
+  if (offset >= window_start_ && offset + size <= window_start_ + window_.size())
+    return ByteView(window_).substr(offset - window_start_, size);
+  buffer.reserve(size);
+  buffer.resize(std::min(size, file_bytes_ - offset));
+  if (sql::must((*file_)->read_at(offset, buffer)) != buffer.size()) throw malformed();
+  return buffer.append(newest_, 0, size - buffer.size());
 }
 
 }  // namespace tideline::changes

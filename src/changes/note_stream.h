@@ -10,10 +10,17 @@ namespace tideline::changes {
 
 class NoteStream {
  public:
+  static constexpr std::size_t kHeadBytes = 16;
+
+  struct Extent {
+    std::uint64_t offset = 0;
+    std::uint64_t size = 0;
+  };
   struct Note {
-    Lsn position;  // Within the record that holds it, so no two have the same.
-    ByteView bytes;
-    ByteView large_value;  // The last before it.
+    Lsn position;   // Within the record that holds it, so no two have the same.
+    ByteView head;  // Its first kHeadBytes.
+    Extent whole;
+    Extent large_value;  // The last before it.
   };
 
   explicit NoteStream(Lsn first_record) : first_record_(first_record) {}
@@ -28,6 +35,8 @@ class NoteStream {
 
   // After the last add(). The note lasts until the next call.
   [[nodiscard]] std::optional<Note> next();
+  // What is not in memory goes into `buffer`. Valid until the next note.
+  [[nodiscard]] ByteView read(Extent extent, Bytes& buffer) const;
 
  private:
   [[nodiscard]] std::uint64_t size() const { return file_bytes_ + newest_.size(); }
@@ -44,7 +53,7 @@ class NoteStream {
   Lsn read_position_;
   Bytes window_;
   std::uint64_t window_start_ = 0;
-  Bytes large_value_;
+  Extent large_value_;
 };
 
 }  // namespace tideline::changes

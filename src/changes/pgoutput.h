@@ -20,12 +20,15 @@ class Pgoutput {
  private:
   // Valid until the next call.
   PublishedRelation& relation_of(std::uint64_t description);
+  bool may_be_wanted(ByteView head);
   // These fill `message_`, and add to `introductions_` what must go before it. False if there is no message.
-  bool write_row(const NoteStream::Note& note);
+  bool write_row(ByteView note, ByteView large_value, std::size_t most_bytes);
   bool write_truncation(ByteView note);
   bool write_message(ByteView note);
-  bool write(const NoteStream::Note& note);
+  bool write(const NoteStream& notes, const NoteStream::Note& note, std::size_t most_bytes);
+  bool write_in_turn(const NoteStream& notes, NoteStream::Note note);
   void introduce(const PublishedRelation& relation, std::uint64_t description);
+  void drop_message();
 
   txn::Database& database_;
   sql::FormatContext format_;
@@ -33,6 +36,9 @@ class Pgoutput {
   std::unordered_map<std::uint64_t, PublishedRelation> relations_;  // By description.
   std::unordered_map<sql::Oid, std::uint64_t> introduced_;          // The last description of each table.
   std::vector<Bytes> introductions_;
+  std::size_t relations_bytes_ = 0;
+  StreamCharge relations_charge_{options_.account};
+  StreamCharge message_charge_{options_.account};
   Bytes message_;
   Bytes bracket_;  // Begin or Commit.
 };

@@ -55,6 +55,13 @@ PublishedRelation::PublishedRelation(sql::TableDescription description, const sq
   unfiltered_ |= action::kAll - filtered;
 }
 
+std::size_t PublishedRelation::memory_bytes() const {
+  constexpr std::size_t kLabelBytes = 160;
+  std::size_t bytes = sizeof *this + (table_.columns.size() + description_.publications.size()) * kKiB;
+  for (const auto& [oid, type] : description_.types) bytes += type.labels.size() * kLabelBytes;
+  return bytes;
+}
+
 std::vector<Bytes> PublishedRelation::introduction() const {
   std::vector<Bytes> messages;
   Bytes relation;
@@ -104,11 +111,12 @@ bool PublishedRelation::passes(sql::Actions action, const Row& row) {
   });
 }
 
-void PublishedRelation::write_tuple(char kind, const Row& row, Bytes& message) const {
+void PublishedRelation::write_tuple(char kind, const Row& row, Bytes& message, std::size_t most_bytes) const {
   put_fields(message, kind, static_cast<std::uint16_t>(columns_.size()));
   const std::array<char, 5> format_and_length{binary_ ? 'b' : 't'};
   const auto write = binary_ ? sql::write_binary : sql::write_text;
   for (const std::uint16_t column : columns_) {
+    if (message.size() > most_bytes) return;
     if (row[column].is_null()) {
       message += 'n';
       continue;
@@ -121,8 +129,7 @@ void PublishedRelation::write_tuple(char kind, const Row& row, Bytes& message) c
   }
 }
 
-bool PublishedRelation::write_row(const sql::RowNote& note, Bytes& message) {
-  arena_.reset();
+bool PublishedRelation::write_row(const sql::RowNote& note, Bytes& message, std::size_t most_bytes) {
   bool shows_new = note.action != action::kDelete;
   if (shows_new) {
     key_decoder_.decode(note.key, new_row_.data(), arena_);
@@ -131,7 +138,6 @@ bool PublishedRelation::write_row(const sql::RowNote& note, Bytes& message) {
   }
   const bool has_old = note.action != action::kInsert && decode_old_row(note);
   const bool shows_old = has_old && passes(note.action, old_row_);
-  if (!shows_old && !shows_new) return false;
 
   // An update that takes a row across the filter is an insertion or a deletion to the consumer.
   char kind = 'U';
@@ -140,9 +146,11 @@ bool PublishedRelation::write_row(const sql::RowNote& note, Bytes& message) {
   message.clear();
   put_fields(message, kind, oid());
   if (shows_old)
-    write_tuple(table_.replica_identity == sql::ReplicaIdentity::kFull ? 'O' : 'K', old_row_, message);
-  if (shows_new) write_tuple('N', new_row_, message);
-  return true;
+    write_tuple(table_.replica_identity == sql::ReplicaIdentity::kFull ? 'O' : 'K', old_row_, message,
+                most_bytes);
+  if (shows_new) write_tuple('N', new_row_, message, most_bytes);
+  arena_.reset();
+  return shows_old || shows_new;
 }
 
 }  // namespace tideline::changes

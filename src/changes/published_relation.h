@@ -22,10 +22,12 @@ class PublishedRelation final : private sql::Environment {
 
   [[nodiscard]] sql::Oid oid() const { return outlet_.oid; }
   [[nodiscard]] bool publishes(sql::Actions action) const { return (actions_ & action) != 0; }
+  [[nodiscard]] std::size_t memory_bytes() const;  // Roughly.
   // A Type for each column that needs one, and the Relation.
   [[nodiscard]] std::vector<Bytes> introduction() const;
   // Replaces `message` with an Insert, an Update or a Delete. False if the filters leave the row out.
-  [[nodiscard]] bool write_row(const sql::RowNote& note, Bytes& message);
+  // A message that passes `most_bytes` is left unfinished.
+  [[nodiscard]] bool write_row(const sql::RowNote& note, Bytes& message, std::size_t most_bytes);
 
  private:
   using Row = std::vector<sql::Value>;
@@ -34,7 +36,7 @@ class PublishedRelation final : private sql::Environment {
   // False for an update that keeps the row's identity.
   bool decode_old_row(const sql::RowNote& note);
   bool passes(sql::Actions action, const Row& row);
-  void write_tuple(char kind, const Row& row, Bytes& message) const;
+  void write_tuple(char kind, const Row& row, Bytes& message, std::size_t most_bytes) const;
 
   const sql::TableDescription description_;
   const sql::Table& table_ = description_.table;

@@ -1,6 +1,12 @@
 #include "changes/saved_log.h"
 
 namespace tideline::changes {
+namespace {
+
+constexpr std::size_t kChunksAhead = 6;
+constexpr std::size_t kBytesForChunk = 18 * kMiB;  // As it is stored, and its records.
+
+}  // namespace
 
 Result<ByteView> SavedLog::read(Lsn from, Lsn limit) {
   Log& log = cache_.log();
@@ -9,10 +15,12 @@ Result<ByteView> SavedLog::read(Lsn from, Lsn limit) {
   Result<std::size_t> size = log.read(from, limit, buffer_);
   if (size) {
     archive_.reset();
+    read_ahead_.release();
   } else if (open_archive_) {
     if (History history = log.history(); !archive_ || history != history_of_archive_) {
       history_of_archive_ = std::move(history);
-      archive_ = open_archive_(history_of_archive_, stop_);
+      const bool has_room = read_ahead_.try_resize(kChunksAhead * kBytesForChunk);
+      archive_ = open_archive_(history_of_archive_, stop_, has_room ? kChunksAhead : 1);
     }
     size = archive_->read(from, limit, buffer_);
   }

@@ -6,17 +6,22 @@
 #include <memory>
 #include <stop_token>
 
+#include "changes/stream_memory.h"
 #include "pages/pages.h"
 
 namespace tideline::changes {
 
-using OpenArchive = std::function<std::unique_ptr<LogSource>(const History&, const std::stop_token&)>;
+using OpenArchive = std::function<std::unique_ptr<LogSource>(const History&, const std::stop_token&,
+                                                             std::size_t chunks_ahead)>;
 
 // One task at a time.
 class SavedLog {
  public:
-  SavedLog(PageCache& cache, OpenArchive open_archive, std::stop_token stop)
-      : cache_(cache), open_archive_(std::move(open_archive)), stop_(std::move(stop)) {}
+  SavedLog(PageCache& cache, OpenArchive open_archive, std::stop_token stop, StreamAccount account = {})
+      : cache_(cache),
+        open_archive_(std::move(open_archive)),
+        stop_(std::move(stop)),
+        read_ahead_(std::move(account)) {}
 
   [[nodiscard]] static Lsn end_in(const PageCache& cache) {
     return std::min(cache.log().saved().get(), cache.applied());
@@ -30,6 +35,7 @@ class SavedLog {
   PageCache& cache_;
   const OpenArchive open_archive_;
   const std::stop_token stop_;
+  StreamCharge read_ahead_;
   std::unique_ptr<LogSource> archive_;
   History history_of_archive_;
   Bytes buffer_ = Bytes(kMiB, '\0');

@@ -295,6 +295,10 @@ std::string_view SlotService::run(Runtime& session, const DropSlot& command) {
 
 void SlotService::drop(Runtime& session, std::string_view name) { run(session, DropSlot{std::string(name)}); }
 
+StreamAccount SlotService::account_of(Runtime& session) {
+  return {.pool = &stream_pool_, .budget = &session.services.workspace.budget, .session = session.memory};
+}
+
 std::string_view SlotService::run(Runtime& session, const StartReplication& command) {
   const Lease held = take(session, command.slot);
   // A position of another history would make the stream skip all commits up to it.
@@ -310,8 +314,8 @@ std::string_view SlotService::run(Runtime& session, const StartReplication& comm
                    fmt::format("{} has already been streamed, so it starts at {}", command.from, confirmed));
   }
   step_aside();
-  SavedLog log(database_.cache(), links_.open_archive, session.killed());
-  send_stream(session, *held, log, command);
+  SavedLog log(database_.cache(), links_.open_archive, session.killed(), account_of(session));
+  send_stream(session, *held, log, command, account_of(session));
   must(session.client.command_complete("COPY 0"));
   return "START_REPLICATION";
 }
@@ -326,8 +330,9 @@ Lsn SlotService::advance(Runtime& session, std::string_view name, Lsn to) {
   to = std::clamp(SavedLog::end_in(database_.cache()), slot.confirmed, to);
   step_aside();
   // Only the log tells which transactions were open there.
-  SavedLog log(database_.cache(), links_.open_archive, session.killed());
-  ChangeDecoder decoder(session.services, session, {.restart = slot.restart, .confirmed = to});
+  SavedLog log(database_.cache(), links_.open_archive, session.killed(), account_of(session));
+  ChangeDecoder decoder(session.services, session,
+                        {.restart = slot.restart, .confirmed = to, .account = account_of(session)});
   for (ByteView records; !(records = read_for_slot(log, decoder.position(), to)).empty();) {
     decoder.feed(records, [](Lsn, ByteView) {});
     session.check_interrupts();

@@ -80,11 +80,13 @@ class SlotService final : public sql::ReplicationSlots {
   void release_owed(const std::stop_token& stop);
   void await_replay(sql::Runtime& session, Lsn position) const;
   void require_own_history(const Slot& slot) const;
+  [[nodiscard]] StreamAccount account_of(sql::Runtime& session);
 
   txn::Database& database_;
   const SlotLinks links_;
   const std::uint64_t run_ = random_id() >> 32 | 1;  // The upper half of its sessions' tokens.
   std::stop_source interrupted_;
+  StreamPool stream_pool_;
   std::unique_ptr<SlotKeeper> owned_keeper_;
   std::atomic<SlotKeeper*> keeper_ = nullptr;
   std::uint64_t led_timeline_ = 0;  // Set before keeper_.

@@ -14,6 +14,7 @@ using sql::must;
 using sql::SqlError;
 
 constexpr Duration kListeningGap = 50ms;
+constexpr Duration kMemoryGap = 2ms;
 constexpr Duration kLongestKeepaliveGap = 10s;
 // For the confirmation of what was sent. Well within the time that a switchover leaves to sessions.
 constexpr Duration kLastWordPatience = 250ms;
@@ -30,7 +31,8 @@ ByteView require_read(const Result<ByteView>& records, Lsn from) {
 
 class StreamSender {
  public:
-  StreamSender(sql::Runtime& session, SlotLease& lease, SavedLog& log, const StartReplication& command)
+  StreamSender(sql::Runtime& session, SlotLease& lease, SavedLog& log, const StartReplication& command,
+               StreamAccount account)
       : session_(session),
         client_(session.client),
         lease_(lease),
@@ -46,7 +48,8 @@ class StreamSender {
                   .messages = command.messages,
                   .only_own = command.only_own,
                   .restart = lease.slot().restart,
-                  .confirmed = sent_}) {
+                  .confirmed = sent_,
+                  .account = with_pause(std::move(account))}) {
     client_.copy_both_listen(std::bind_front(&StreamSender::hear_while_blocked, this));
   }
   StreamSender(const StreamSender&) = delete;
@@ -75,6 +78,15 @@ class StreamSender {
   }
 
  private:
+  // The client is heard, and gets keepalives, while a row waits for memory.
+  StreamAccount with_pause(StreamAccount account) {
+    account.pause = [this] {
+      attend();
+      session_.sleep(kMemoryGap);
+    };
+    return account;
+  }
+
   // The archive may stall, and confirmations must be heard meanwhile.
   ByteView read_log() {
     const Lsn from = decoder_.position();
@@ -120,7 +132,9 @@ class StreamSender {
     // A message that is not transactional stands for its own commit.
     if (change.starts_with('C') || (change.starts_with('M') && change[1] == 0))
       sent_ = last_commit_ = position;
-    if ((bytes_since_look_ += message_.size()) >= kBytesBetweenLooks) attend();
+    bytes_since_look_ += message_.size();
+    if (message_.size() > kBytesBetweenLooks) Bytes().swap(message_);
+    if (bytes_since_look_ >= kBytesBetweenLooks) attend();
   }
 
   // Clients may confirm its position, so every commit up to there must have been sent.
@@ -241,8 +255,9 @@ ByteView read_for_slot(SavedLog& log, Lsn from, Lsn limit) {
   return require_read(log.read(from, limit), from);
 }
 
-void send_stream(sql::Runtime& session, SlotLease& lease, SavedLog& log, const StartReplication& command) {
-  StreamSender(session, lease, log, command).run();
+void send_stream(sql::Runtime& session, SlotLease& lease, SavedLog& log, const StartReplication& command,
+                 StreamAccount account) {
+  StreamSender(session, lease, log, command, std::move(account)).run();
 }
 
 }  // namespace tideline::changes

@@ -8,7 +8,8 @@
 namespace tideline::changes {
 
 // Returns when the client has ended the copy. Throws sql::SqlError.
-void send_stream(sql::Runtime& session, SlotLease& lease, SavedLog& log, const StartReplication& command);
+void send_stream(sql::Runtime& session, SlotLease& lease, SavedLog& log, const StartReplication& command,
+                 StreamAccount account = {});
 
 // SavedLog::read(), or why the slot cannot be served.
 [[nodiscard]] ByteView read_for_slot(SavedLog& log, Lsn from, Lsn limit = Lsn::max());

@@ -7,10 +7,8 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from consumers import OPTIONS, replication
 from harness import connect
 from known_issues import known_issue, shows_the_bug
-from psycopg2.extras import StopReplication
 
 BUDGET_MIB = 64
 ALLOWED_MIB = 3 * BUDGET_MIB  # With the cache, and as much slack.
@@ -36,31 +34,6 @@ def create_partitioned(node, table, partitions):
         session.execute(f"CREATE TABLE {table} (day int PRIMARY KEY, {columns}) PARTITION BY LIST (day)")
         for day in range(partitions):
             session.execute(f"CREATE TABLE {table}_{day} PARTITION OF {table} FOR VALUES IN ({day})")
-
-
-def stop_at_commit(message):
-    if message.payload[:1] == b"C":
-        raise StopReplication
-
-
-@known_issue("no budget counts the buffers of a stream of changes")
-def test_consumers_of_a_large_row_stay_within_query_memory(small_node):
-    small_node.sql("CREATE TABLE claims (id int PRIMARY KEY, body text)")
-    small_node.sql("CREATE PUBLICATION feed FOR ALL TABLES")
-    slots = [f"slot_{n}" for n in range(10)]
-    for slot in slots:
-        small_node.sql(f"SELECT pg_create_logical_replication_slot('{slot}', 'pgoutput')")
-    before = most_memory_mib(small_node)
-    small_node.sql("INSERT INTO claims VALUES (1, repeat('x', 8000000))")
-    with contextlib.ExitStack() as consumers:
-        cursors = {slot: consumers.enter_context(replication(small_node.conninfo())) for slot in slots}
-        for slot, cursor in cursors.items():
-            cursor.start_replication(slot, options=OPTIONS)
-        for cursor in cursors.values():
-            with pytest.raises(StopReplication):
-                cursor.consume_stream(stop_at_commit)
-    with shows_the_bug():
-        assert most_memory_mib(small_node) - before <= ALLOWED_MIB
 
 
 @known_issue("an idle session keeps a catalog of its own, which no budget counts")

@@ -51,8 +51,9 @@ InstanceLinks Service::links_for_instance() {
     return answer;
   };
   if (const auto repository = links_.repo.repository()) {
-    links.slots.open_archive = [repository](const History& history, const std::stop_token& stop) {
-      return repo::read_archive(repository, history, stop);
+    links.slots.open_archive = [repository](const History& history, const std::stop_token& stop,
+                                            std::size_t chunks_ahead) {
+      return repo::read_archive(repository, history, stop, chunks_ahead);
     };
     links.slots.find_archive_start = [repository](const History& history, Lsn needed,
                                                   const std::stop_token& stop) -> Result<Lsn> {
