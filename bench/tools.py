@@ -2,7 +2,9 @@
 
 import os
 import random
+import shutil
 import socket
+import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -75,6 +77,26 @@ def cores() -> int:
 def peak_memory(pid: int) -> int:
     """The most bytes that the process has held."""
     return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) * 1024
+
+
+def resident_memory(pid: int) -> int:
+    """The bytes that the process holds now; 0 if it has ended."""
+    with suppress(OSError):
+        return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+    return 0
+
+
+def memory_bound_mib(cache_size: int, log_buffer: int, query_memory: int, connections: int) -> int:
+    """What docs/memory.md allows a node with these settings, which are in MiB."""
+    return cache_size + log_buffer + query_memory * 9 // 8 + connections + 1024
+
+
+def keep_logs(folder: Path) -> Path:
+    """Copies the logs of the servers under `folder` to a new folder, which outlasts the run."""
+    kept = Path(tempfile.mkdtemp(prefix="tideline-failed-", dir=SCRATCH))
+    for log in [*folder.glob("*.log*"), *folder.glob("*/*.log*")]:
+        shutil.copy(log, kept / "-".join(log.relative_to(folder).parts))
+    return kept
 
 
 def processor_s(pids: list[int]) -> float:

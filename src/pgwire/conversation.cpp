@@ -1,5 +1,6 @@
 #include "pgwire/conversation.h"
 
+#include "runtime/stack.h"
 #include "runtime/task.h"
 #include "sql/error.h"
 
@@ -83,7 +84,10 @@ std::optional<Message> Conversation::next_request() {
     return closing == Closing::kNow || (closing == Closing::kWhenAtRest && at_rest_);
   };
   const bool may_block = !inbox.has_message() && !(owed_ && inbox.top_up());
-  if (may_block) send_owed();
+  if (may_block) {
+    send_owed();
+    trim_stack();
+  }
   if (ended_) return std::nullopt;
 
   if (may_block) link_.set_activity(at_rest_ ? Activity::kAtRest : Activity::kReading);

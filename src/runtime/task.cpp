@@ -19,6 +19,7 @@
 #include "runtime/file.h"
 #include "runtime/futex.h"
 #include "runtime/spare_task.h"
+#include "runtime/stack.h"
 #include "runtime/stand_in.h"
 #include "runtime/worker.h"
 
@@ -161,7 +162,10 @@ Result<> start_light_task(std::function<void()> body) {
   TRY(check_room_for_stack());
   light_stack_bytes += kStackBytes;
   const std::shared_ptr<void> counted(nullptr, [](void*) { light_stack_bytes -= kStackBytes; });
-  body = [counted, work = std::move(body)] { work(); };
+  body = [counted, work = std::move(body)] {
+    note_top_of_stack(kStackBytes);
+    work();
+  };
   Result<> started = LightStrand::start(kStackBytes, body);
   if (started || started.error().code != ErrorCode::kUnsupported) return started;
   const std::optional<pthread_t> thread = start_thread("light", [body = std::move(body)] {
