@@ -86,6 +86,9 @@ def test_three_clients_follow_payments_through_failovers(steady_shard, postgres,
             source = psycopg.conninfo.make_conninfo(**login)
             sql(postgres, f"CREATE SUBSCRIPTION copy CONNECTION '{source}' PUBLICATION feed")
             eventually("the first copy", lambda: sql(postgres, PAID))
+            # PostgreSQL cannot lose the last answer of its copy: see test_open_first_copies.py.
+            states = "SELECT srsubstate FROM pg_subscription_rel"
+            eventually("the table is ready", lambda: sql(postgres, states) == [("r",)])
             shard.kill("n1")
             shard.primary(other_than="n1")
             payments.await_more()
