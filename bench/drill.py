@@ -15,6 +15,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -194,10 +195,24 @@ class Drill:
     def compare(self) -> None:
         self.ended = time.time()
         self.screen.step("Comparing pages under load, then checking every node's books")
-        self.result["same_pages"] = self.shard.same_pages()
-        self.result["compare_s"] = round(time.time() - self.ended, 1)
+        pool = ThreadPoolExecutor()
+        same = pool.submit(self.same_pages)
+        pool.shutdown(wait=False)
+        while not same.done() and self.has_room_for_load():
+            time.sleep(0.05)
+        if not same.done():
+            self.result["compare_loaded_s"] = round(time.time() - self.ended, 1)
         for load in self.steady_loads:
             load.stop()
+        self.result["same_pages"] = same.result()
+
+    def same_pages(self) -> bool | None:
+        same = self.shard.same_pages()
+        self.result["compare_s"] = round(time.time() - self.ended, 1)
+        return same
+
+    def has_room_for_load(self) -> bool:
+        return True
 
     def check_books(self) -> bool:
         """Whether every node balances and has each acknowledged payment. The loads must have ended."""
@@ -288,6 +303,8 @@ class Drill:
         except Exception as error:
             self.note_failure(error)
         self.stop_clients()
+        if not passed(self.result):
+            self.result["logs"] = str(tools.keep_logs(self.args.dir))
         self.summarise()
         return self.result
 

@@ -27,6 +27,7 @@ import tools
 from screen import Result, Screen
 
 SPARE_MEMORY = 2**30
+SHARE_FOR_CHECKS = 5  # With less than this part of the memory free, pages are compared without load.
 SIZE = "accounts=2000000"
 FOLDER = f"tideline-rig-{os.getpid()}"
 FILE_KINDS = {".pages": "pages", ".kept": "kept", ".log": "log", ".retired": "spare"}
@@ -45,14 +46,17 @@ MAIN_FIGURES = {
     "rejoin_s": "rejoin.seconds",
     "backup_s": "backup.seconds",
     "compare_s": "compare_s",
+    "compare_loaded_s": "compare_loaded_s",
     "rejoin_by": "rejoin_detail.method",
     "primary_us": "top.primary_cpu_us",
     "machine_us": "a_payment.machine_us",
     "disk_kb": "a_payment.kb",
     "transfers": "a_payment.transfers",
     "free_gib": "least_free_gib",
+    "node_mib": "most_node_mib",
     "stolen_percent": "stolen_percent",
     "unplanned_primaries": "unplanned_primaries",
+    "logs": "logs",
 }
 
 
@@ -117,6 +121,7 @@ class Rig(drill.Drill):
         self.result |= {"rig": args.rig, "program": shutil.which("tideline")}
         self.result["least_free_gib"] = tools.available_memory() >> 30
         self.result["files_then_gib"] = {}
+        self.node_mib: list[tuple[float, str, int]] = []  # When, which node, and its memory.
         self.loaded_at = self.stopped_at = float("inf")
         self.first_ticks = processor_ticks()
         self.planned_elections: list[tuple[float, float]] = []
@@ -136,9 +141,28 @@ class Rig(drill.Drill):
         self.costs[name] = tools.machine_spent().since(before)
         return seconds
 
+    def has_room_for_load(self) -> bool:
+        """The archive keeps all log, which at peak is a GiB in three seconds."""
+        return tools.available_memory() >> 20 > tools.memory_mb() // SHARE_FOR_CHECKS
+
+    def sample_nodes(self) -> None:
+        for file in self.args.dir.glob("shard/n*.pid"):
+            with suppress(OSError, IndexError):
+                mib = tools.resident_memory(int(file.read_text().split()[0])) >> 20
+                self.node_mib.append((time.time(), file.stem, mib))
+
+    def note_memory(self) -> None:
+        """Each node's most, in each phase and in the whole run."""
+        phases = self.result["node_mib"] = {}
+        for phase, (start, end) in (self.spans | {"all": (0.0, float("inf"))}).items():
+            samples = sorted((node, mib) for at, node, mib in self.node_mib if start <= at <= end)
+            phases[phase] = dict(samples)
+        self.result["most_node_mib"] = max(phases["all"].values(), default=None)
+
     def watch_memory(self) -> None:
         """Files in memory cannot be paged out, so this ends the run before the kernel ends some process."""
         while (available := tools.available_memory()) > SPARE_MEMORY:
+            self.sample_nodes()
             if available >> 30 < self.result["least_free_gib"]:
                 self.result["least_free_gib"] = available >> 30
                 self.result["files_then_gib"] = gib_in_files(self.args.dir)
@@ -160,7 +184,7 @@ class Rig(drill.Drill):
         super().stop_clients()
 
     def note_troubles(self) -> None:
-        """What may explain a bad run. The nodes' logs go with their folders."""
+        """What may explain a bad run."""
         events = events_in(self.args.dir / "shard", self.loaded_at, self.stopped_at)
         elected = list(filter(Event.is_election, events))
         planned = sum(
@@ -170,6 +194,7 @@ class Rig(drill.Drill):
         self.result["new_primaries"] = [each.describe() for each in elected]
         if len(elected) > planned:
             self.result["unplanned_primaries"] = len(elected) - planned
+            self.result["logs"] = self.result.get("logs") or str(tools.keep_logs(self.args.dir))
         warnings = self.result["warnings"] = {}
         for each in events:
             if each.level != "info" or each.kind == "flow.limited":
@@ -183,6 +208,7 @@ class Rig(drill.Drill):
     def summarise(self) -> None:
         super().summarise()
         self.note_troubles()
+        self.note_memory()
         on_disk = self.args.rig == "disk"
         if paid := self.result.get("quiet", {}).get("acknowledged"):
             cost = self.costs["quiet"]
