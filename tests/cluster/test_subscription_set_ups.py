@@ -64,3 +64,11 @@ def test_a_first_copy_needs_rights_only_to_the_published_columns(lone_node, sour
     lone_node.sql(f"CREATE SUBSCRIPTION s CONNECTION '{source} user=mover password=mover' PUBLICATION feed")
     result = outcome(lone_node, source)
     assert result == "caught up"
+
+
+def test_a_first_copy_needs_only_two_connections_for_replication(lone_node, folder):
+    with running_postgres(folder / "publisher", "-c wal_level=logical -c max_wal_senders=2") as source:
+        subscribe(lone_node, source, PLAIN, "TABLE t", "WITH (enabled = false)")
+        sql(source, "INSERT INTO t VALUES (1)")
+        lone_node.sql("ALTER SUBSCRIPTION s ENABLE")
+        eventually("the table is copied", lambda: lone_node.sql("TABLE t") == [(1,)])

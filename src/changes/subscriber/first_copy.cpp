@@ -222,13 +222,16 @@ void copy_new_tables(const Assignment& assignment, LocalSession& session,
                   random_id()),
       3);
   snapshot.position = sql::must(Lsn::parse(slot[1]));
-  if (!exporter.is_tideline())
-    snapshot.tail = read_tail(assignment, stream.position, snapshot.position, session.ended());
   const EitherStop stop(session.ended());
   std::deque<Copier> copiers;
   while (copiers.size() < kCopiers) copiers.emplace_back(assignment, slot[2], stop.token());
   describe(copiers[0].link(), assignment.subscription, tables);
   copiers[0].release_locks();
+  // The copiers hold the snapshot now, so that connection is free.
+  if (!exporter.is_tideline()) {
+    snapshot.tail =
+        read_tail(assignment, std::move(exporter), stream.position, snapshot.position, session.ended());
+  }
 
   const auto finish = [&](Copier& copier, const TableToCopy& table) {
     sql::PublisherPosition copied = snapshot;

@@ -64,8 +64,8 @@ void start_stream(PublisherLink& link, const sql::Subscription& subscription, Ls
                               subscription.binary && link.major_version() >= 14 ? ", binary 'true'" : ""));
 }
 
-sql::StreamTail read_tail(const Assignment& assignment, Lsn from, Lsn to, const std::stop_token& stop) {
-  PublisherLink stream = assignment.connect(PublisherLink::Kind::kReplication, stop);
+sql::StreamTail read_tail(const Assignment& assignment, PublisherLink stream, Lsn from, Lsn to,
+                          const std::stop_token& stop) {
   const std::string holds_slot = "SELECT FROM pg_replication_slots WHERE active_pid = " +
                                  sql::quote_literal(stream.query_row("SELECT pg_backend_pid()", 1)[0]);
   const sql::StreamTail tail = skim_stream(std::move(stream), assignment.subscription, from, to);

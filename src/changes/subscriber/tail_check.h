@@ -17,7 +17,7 @@ void start_stream(PublisherLink& link, const sql::Subscription& subscription, Ls
                   sql::StreamTail& tail);
 
 // For a copy, which is ahead of the stream. Confirms nothing, and leaves the slot free.
-[[nodiscard]] sql::StreamTail read_tail(const Assignment& assignment, Lsn from, Lsn to,
+[[nodiscard]] sql::StreamTail read_tail(const Assignment& assignment, PublisherLink stream, Lsn from, Lsn to,
                                         const std::stop_token& stop);
 
 // Throws kPublisherWentBack.
