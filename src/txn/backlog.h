@@ -8,10 +8,10 @@
 
 namespace tideline::txn {
 
-// Keeps writers from outrunning clean-up. A *chore* is a row that clean-up must visit, such as an erased one,
-// or a page full of earlier versions. While clean-up is behind with chores that no snapshot holds back,
+// Keeps writers from outrunning clean-up in one kind of *chore*: rows that it must visit, such as erased
+// ones, or pages full of earlier versions. While it is behind with chores that no snapshot holds back,
 // sessions may add one for every two that it does. Transactions that leave none never wait. Thread-safe.
-class Backlog {
+class ChoreQueue {
  public:
   // So that one huge DELETE does not hold its session's next statement up for minutes.
   static constexpr Duration kFirstPatience = 1s;
@@ -31,6 +31,16 @@ class Backlog {
   Instant caught_up_at_ = now();
   std::uint64_t asked_ = 0;
   std::uint64_t granted_ = 0;
+  // Half of the next grant may be taken early, so that a few chores need not queue behind a huge
+  // transaction's.
+  std::uint64_t credit_ = 0;
+  std::uint64_t borrowed_ = 0;
+};
+
+// Apart, so that a payment that erases a row does not wait behind a bulk update.
+struct Backlog {
+  ChoreQueue rows;
+  ChoreQueue pages;
 };
 
 }  // namespace tideline::txn

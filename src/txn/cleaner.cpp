@@ -159,9 +159,9 @@ Result<> Cleaner::follow_lanes() {
   }
   has_backlog_ = has_backlog_ || !turns.empty();
   // Holding writers back helps only if their chores are what takes the time.
-  const bool pages_are_due = std::ranges::count(turns, Pass::kSettle, &Turn::pass) > 0;
-  primary_.backlog.report_round(chores_done_ + pages_spent_,
-                                pages_are_due || (!turns.empty() && chores_done_ >= kPagesPerRound));
+  primary_.backlog.rows.report_round(chores_done_, !turns.empty() && chores_done_ >= kPagesPerRound);
+  primary_.backlog.pages.report_round(pages_spent_,
+                                      std::ranges::count(turns, Pass::kSettle, &Turn::pass) > 0);
   chores_done_ = pages_spent_ = 0;
   return outcome;
 }
@@ -205,7 +205,7 @@ Result<bool> Cleaner::follow_page(const Turn& turn) {
     TRY(database_.cache.log().admit_clean_up());
     TRY(record_horizon());
     TRY(sweeper_.sweep(horizon_, logged_settled_,
-                       primary_.backlog.behind() ? ended_behind_horizon_ : TransactionId{}));
+                       primary_.backlog.rows.behind() ? ended_behind_horizon_ : TransactionId{}));
     chores_done_ += sweeper_.size();
   }
   TRY(free_listed_pages(progress.at.page));

@@ -62,7 +62,7 @@ class TransactionState {
   TreeId noted_tree{};  // See Transaction::note_large_values_of().
   std::uint64_t spoiled_since = kUnspoiled;
   std::uint64_t writes_since_turn = 0;
-  Duration backlog_patience = Backlog::kFirstPatience;
+  Duration backlog_patience = ChoreQueue::kFirstPatience;
   bool is_vital = false;
   bool has_dropped =
       false;  // Then its changes of the catalog count as freeing space, as those of TRUNCATE do.

@@ -135,8 +135,10 @@ Result<> TransactionState::prepare_write(TreeId tree, bool frees_space) {
 void TransactionState::wait_for_turn(Primary& writable) {
   if (!lane.started()) {
     const std::uint64_t pages = std::exchange(draft.record_bytes, 0) / kPageBodyBytes;
-    writable.backlog.wait_for_turn(std::exchange(draft.chores, 0) + pages, backlog_patience,
-                                   [this] { return !database.waits.check_interrupt(waiter); });
+    const auto is_interrupted = [this] { return !database.waits.check_interrupt(waiter); };
+    Duration for_rows = ChoreQueue::kFirstPatience;  // It never grows, since payments leave such chores too.
+    writable.backlog.rows.wait_for_turn(std::exchange(draft.chores, 0), for_rows, is_interrupted);
+    writable.backlog.pages.wait_for_turn(pages, backlog_patience, is_interrupted);
   }
   writable.turnstile.wait_for_turn(std::exchange(writes_since_turn, 0));
 }

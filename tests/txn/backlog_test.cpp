@@ -7,17 +7,17 @@ namespace {
 
 bool never() { return false; }
 
-void fall_behind(Backlog& backlog) {
+void fall_behind(ChoreQueue& backlog) {
   for (; !backlog.behind(); sleep_for(50ms)) backlog.report_round(0, true);
 }
 
 TEST(Backlog, HoldsBackOnlyThoseWhoLeaveChoresAndOnlyWhileCleanUpIsBehind) {
   const Instant began = now();
-  Backlog backlog;
+  ChoreQueue backlog;
   backlog.report_round(0, true);
   EXPECT_TRUE(!backlog.behind() || now() - began >= 1s);
   fall_behind(backlog);
-  Duration patience = Backlog::kFirstPatience;
+  Duration patience = ChoreQueue::kFirstPatience;
   backlog.wait_for_turn(0, patience, never);
   const Instant asked = now();
   backlog.wait_for_turn(10, patience, never);
@@ -27,7 +27,7 @@ TEST(Backlog, HoldsBackOnlyThoseWhoLeaveChoresAndOnlyWhileCleanUpIsBehind) {
 }
 
 TEST(Backlog, WaitsLongerEachTimeUntilCleanUpHasCaughtUpOrTheSessionIsCancelled) {
-  Backlog backlog;
+  ChoreQueue backlog;
   fall_behind(backlog);
   Duration patience = 10ms;
   backlog.wait_for_turn(10, patience, never);
@@ -36,7 +36,25 @@ TEST(Backlog, WaitsLongerEachTimeUntilCleanUpHasCaughtUpOrTheSessionIsCancelled)
   backlog.wait_for_turn(10, patience, [] { return true; });
   backlog.report_round(0, false);
   backlog.wait_for_turn(10, patience, never);
-  EXPECT_EQ(patience, Backlog::kFirstPatience);
+  EXPECT_EQ(patience, ChoreQueue::kFirstPatience);
+}
+
+TEST(Backlog, AFewChoresPassAtOnceButNotWithoutEnd) {
+  ChoreQueue backlog;
+  fall_behind(backlog);
+  backlog.report_round(40, true);
+  const auto waits = [&](std::uint64_t chores) {
+    bool waited = false;
+    Duration patience = 1h;
+    backlog.wait_for_turn(chores, patience, [&] { return waited = true; });
+    return waited;
+  };
+  EXPECT_FALSE(waits(20));  // The whole grant.
+  EXPECT_TRUE(waits(1000));
+  EXPECT_FALSE(waits(6));
+  EXPECT_TRUE(waits(6));
+  backlog.report_round(40, true);
+  EXPECT_FALSE(waits(6));
 }
 
 TEST_F(TransactionTest, UpdatesThatLeaveWholePagesOfVersionsWaitForCleanUp) {
@@ -45,10 +63,10 @@ TEST_F(TransactionTest, UpdatesThatLeaveWholePagesOfVersionsWaitForCleanUp) {
   client.commit();
   for (int row = 0; row < 100; ++row) must(client.set(table, fmt::format("k{}", row), Bytes(500, 'b')));
   client.commit();
-  fall_behind(node.database->parts().primary.load()->backlog);
+  fall_behind(node.database->parts().primary.load()->backlog.pages);
   const Instant asked = now();
   must(client.insert(table, "next", "value"));
-  EXPECT_GE(now() - asked, Backlog::kFirstPatience);
+  EXPECT_GE(now() - asked, ChoreQueue::kFirstPatience);
 }
 
 TEST_F(TransactionTest, CleanUpThatIsBehindStripsALeafOfAllThatNoSnapshotNeeds) {
@@ -75,7 +93,7 @@ TEST_F(TransactionTest, CleanUpThatIsBehindStripsALeafOfAllThatNoSnapshotNeeds) 
   ASSERT_TRUE(node.storage.log->saved().wait(node.storage.log->end()));
   const std::uint64_t bloated = node.used_pages();
   Database::Parts& parts = node.database->parts();
-  fall_behind(parts.primary.load()->backlog);
+  fall_behind(parts.primary.load()->backlog.rows);
   must(parts.cleaner->run_round());  // Too short for more than a quarter of the chores.
   EXPECT_LT(node.used_pages(), bloated - kRows * entry_bytes(9, 21) / kPageBytes / 2);
   EXPECT_EQ(late.all(table).size(), 2 + kRows / 10);
