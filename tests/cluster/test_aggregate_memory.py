@@ -19,3 +19,11 @@ def test_an_aggregates_states_stay_within_query_memory(new_shard):
         FROM generate_series(1, 400000) n GROUP BY n % 40000) statements""")
     assert answer == [(400_000_000,)]
     assert most_memory_mib() - before <= 3 * 64  # With the cache, and as much slack.
+
+
+def test_a_state_that_cannot_grow_takes_its_rows_without_a_sort(lone_node):
+    lone_node.sql("""CREATE SEQUENCE steps;
+        CREATE FUNCTION step(bigint, int) RETURNS bigint LANGUAGE sql AS $$SELECT nextval('steps')$$;
+        CREATE AGGREGATE last_step(int) (SFUNC = step, STYPE = bigint)""")
+    query = "SELECT last_step(n) FROM generate_series(1, 10) n GROUP BY n % 2 ORDER BY 1"
+    assert lone_node.sql(query) == [(9,), (10,)]

@@ -75,6 +75,55 @@ def test_an_index_whose_rows_now_collide_admits_no_further_duplicate(new_shard):
     assert is_valid(shard)
 
 
+@pytest.mark.parametrize("key", ["masked(x, pattern)", "(x ~ ANY (ARRAY[pattern]))", "is_exact(amount)"])
+def test_an_index_that_hides_its_corrected_expression_is_rebuilt(new_shard, key):
+    insert = r"INSERT INTO t VALUES ('11', '\d{02}', 1.005)"
+    schema = f"""CREATE TABLE t (x text, pattern text, amount numeric); CREATE TYPE leg AS (v numeric(10,2));
+        CREATE FUNCTION masked(x text, pattern text) RETURNS text IMMUTABLE LANGUAGE sql
+            AS $$SELECT regexp_replace(x, pattern, '*')$$;
+        CREATE FUNCTION is_exact(x numeric) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+            AS 'DECLARE l leg; BEGIN l.v := x; RETURN l = ROW(x); END';
+        CREATE UNIQUE INDEX by_key ON t ({key}); {insert}"""
+    shard = upgraded(new_shard, schema)
+    eventually("the row has its entry", lambda: state_of(shard, "BEGIN; DELETE FROM t; ROLLBACK") is None)
+    assert state_of(shard, insert) == "23505"
+    assert is_valid(shard)
+
+
+def test_a_partial_index_loses_the_rows_that_no_longer_belong(new_shard):
+    schema = r"""CREATE TABLE t AS SELECT '11' AS x, '\d{02}' AS pattern;
+        CREATE FUNCTION is_odd(x text, pattern text) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN x !~ pattern; EXCEPTION WHEN OTHERS THEN RETURN true; END';
+        CREATE INDEX by_key ON t (x) WHERE is_odd(x, pattern)"""
+    shard = upgraded(new_shard, schema)
+    condition = "x = '11' AND is_odd(x, pattern)"
+    eventually("it is read", lambda: reads_index(shard, condition))
+    with connect(shard.conninfo(), autocommit=True) as session:
+        session.execute("SET enable_seqscan = off; DELETE FROM t")
+        assert session.execute(f"SELECT * FROM t WHERE {condition}").fetchall() == []
+
+
+def test_a_unique_index_still_holds_if_one_row_can_have_no_entry(new_shard):
+    schema = """CREATE TABLE t (x text, pattern text); INSERT INTO t VALUES ('a', 'a{1, 2}'), ('b-1', '-');
+        CREATE UNIQUE INDEX by_key ON t (regexp_replace(x, pattern, ''))"""
+    shard = upgraded(new_shard, schema)
+    assert state_after_retries(shard, "INSERT INTO t VALUES ('b1', '-')") == "23505"
+    assert not is_valid(shard)
+    shard.sql("INSERT INTO t VALUES ('c', '-'); DELETE FROM t WHERE x = 'a'; REINDEX INDEX by_key")
+    assert is_valid(shard)
+
+
+def test_an_invalid_index_that_truncate_mends_is_not_doubted(new_shard):
+    with running_release("0.5.0"):
+        shard = new_shard().up(standbys=0)
+        shard.sql("CREATE TABLE t (x text, pattern text); INSERT INTO t VALUES ('a', '-'), ('a', '-')")
+        assert state_of(shard, "CREATE UNIQUE INDEX CONCURRENTLY ON t ((x ~ pattern))") == "23505"
+        shard.run("cluster", "stop", "n1")
+    shard.run("cluster", "start", "n1")
+    shard.primary()
+    assert state_of(shard, "TRUNCATE t; INSERT INTO t VALUES ('a', '-')") is None
+
+
 def forgiving_index(kind):
     return f"""CREATE FUNCTION parsed(x text) RETURNS {kind} IMMUTABLE LANGUAGE plpgsql
             AS 'BEGIN RETURN x::{kind}; EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
@@ -112,6 +161,8 @@ def test_a_malformed_bound_in_a_check_stays_text(new_shard):
     shard = upgraded(new_shard, table.format("t"))
     assert state_of(shard, "INSERT INTO t VALUES ('a')") is None
     assert state_of(shard, "ALTER TABLE t RENAME x TO y; INSERT INTO t VALUES ('a{1, 2}')") == "23514"
+    assert state_of(shard, "CREATE TABLE copy (LIKE t INCLUDING ALL)") is None
+    assert state_of(shard, "ALTER TABLE t ALTER x TYPE varchar; INSERT INTO t VALUES ('a{1, 2}')") == "23514"
     assert state_of(shard, table.format("later")) == "2201B"
 
 

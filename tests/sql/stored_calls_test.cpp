@@ -37,6 +37,14 @@ TEST_F(StoredCallTest, NorOneOfAVariadicFunctionInAViewThatItsAuthorCannotRead) 
   EXPECT_EQ(clerk(function("f(x text)")), "CREATE FUNCTION");
 }
 
+TEST_F(StoredCallTest, NorOneThatComesToFitWhenItIsReplaced) {
+  given(function("f(x anyelement)") + "; CREATE VIEW v AS SELECT f(0)");
+  given(function("f(x int, y int)") + ";" + function("f(x int[])"));
+  expect({{function("f(x int, y int = 0)"), "0A000"},
+          {function("f(VARIADIC x int[])"), "0A000"},
+          {function("f(x int, y int)", "2"), "CREATE FUNCTION"}});
+}
+
 TEST_F(StoredCallTest, NorOneThatIsMadeAtTheSameTime) {
   given(function("f(x anyelement)"));
   TestSession other(node);

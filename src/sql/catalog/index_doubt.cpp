@@ -26,10 +26,10 @@ class Signs {
     }
   }
 
-  [[nodiscard]] bool calls_routines() const { return !seen_.empty(); }
   [[nodiscard]] IndexDoubt doubt() const {
     if (has_changed_ || (matches_patterns_ && has_misread_bound_)) return IndexDoubt::kChangedMeaning;
-    return catches_errors_ ? IndexDoubt::kCaughtErrors : IndexDoubt::kNone;
+    if (catches_errors_) return IndexDoubt::kCaughtErrors;
+    return seen_.empty() ? IndexDoubt::kNone : IndexDoubt::kSlight;
   }
 
  private:
@@ -84,9 +84,11 @@ class Signs {
 
 }  // namespace
 
-bool needs_vouching(const Catalog& catalog, const Index& index) {
-  const Signs signs(catalog, index);
-  return signs.calls_routines() || signs.doubt() != IndexDoubt::kNone;
+bool needs_vouching(const Index& index) {
+  const auto raises_doubt = [](const Expr& node) {
+    return calls_routine(node) || may_have_misread_pattern(node);
+  };
+  return index.any_expression([&](const Expr& root) { return any_node(root, raises_doubt); });
 }
 
 void find_doubts(Table& table, const Catalog& catalog) {
@@ -95,7 +97,7 @@ void find_doubts(Table& table, const Catalog& catalog) {
     if (index.vouched_for || !index.is_valid()) continue;
     index.doubt = Signs(catalog, index).doubt();
     // It must not be read by a sibling's plan.
-    if (index.doubt != IndexDoubt::kNone) table.index_shape.append(bytes_of(index.oid));
+    if (index.doubt > IndexDoubt::kSlight) table.index_shape.append(bytes_of(index.oid));
   }
 }
 

@@ -7,7 +7,7 @@
 namespace tideline::sql {
 
 // Whether a new index must be marked as such, so as not to be doubted.
-[[nodiscard]] bool needs_vouching(const Catalog& catalog, const Index& index);
+[[nodiscard]] bool needs_vouching(const Index& index);
 // Sets Index::doubt, once the table's expressions are bound.
 void find_doubts(Table& table, const Catalog& catalog);
 

@@ -57,14 +57,14 @@ bool has_misread_bound(const Expr& constant) { return has_misread_bound(text_of(
 
 bool may_have_misread_pattern(const Expr& node) {
   return takes_pattern(node) && any_node(*node.args[1], [](const Expr& part) {
-           return part.kind == ExprKind::kColumn || has_misread_bound(part);
+           return part.kind == ExprKind::kColumn || part.kind == ExprKind::kOperand ||
+                  has_misread_bound(part);
          });
 }
 
 bool has_malformed_pattern(const Expr& root) { return any_node(root, matches_malformed_pattern); }
 
 ExprPtr with_malformed_bounds_escaped(const ExprPtr& root) {
-  if (!has_malformed_pattern(*root)) return root;
   return rewrite(root, [](const ExprPtr& node) -> ExprPtr {
     if (!matches_malformed_pattern(*node)) return nullptr;
     const std::string_view pattern = text_of(*node->args[1]);

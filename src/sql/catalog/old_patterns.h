@@ -8,7 +8,7 @@ namespace tideline::sql {
 
 [[nodiscard]] bool has_misread_bound(std::string_view pattern);
 [[nodiscard]] bool has_misread_bound(const Expr& constant);
-// Whether the node matches a pattern that has one, or that comes from a column.
+// Whether the node matches a pattern that has one, or that comes from a column or the array of ANY.
 [[nodiscard]] bool may_have_misread_pattern(const Expr& node);
 
 [[nodiscard]] bool has_malformed_pattern(const Expr& root);

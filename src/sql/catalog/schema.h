@@ -75,6 +75,7 @@ enum class IndexState : std::uint8_t {
 // Why an index that an earlier release filled may lack the entries that this one computes.
 enum class IndexDoubt : std::uint8_t {
   kNone,
+  kSlight,          // It calls a function that shows no sign of that. It stays in use.
   kCaughtErrors,    // Its function may have caught a refusal. Nobody reads it.
   kChangedMeaning,  // Nobody writes it either.
 };

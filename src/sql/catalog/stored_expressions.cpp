@@ -104,7 +104,12 @@ void bind_expressions(Table& table, const Catalog& catalog, IfUnbound if_unbound
       const ParsedExpression parsed(stored.text);
       stored.bound = trigger != nullptr ? bind_trigger_condition(parsed.node(), *trigger, table, environment)
                                         : binder.assign(binder.bind(parsed.node()), type, table.name);
-      stored.bound = with_malformed_bounds_escaped(stored.bound);
+      if (has_malformed_pattern(*stored.bound)) {
+        stored.bound = with_malformed_bounds_escaped(stored.bound);
+        // DDL binds the text again.
+        stored.text = deparse(*stored.bound, table.column_names(), false, nullptr,
+                              trigger != nullptr ? RowNames::kOldAndNew : RowNames::kNone);
+      }
     } catch (const SqlError& error) {
       if (if_unbound == IfUnbound::kThrow) throw;
       table.unbound_reason = fmt::format("the stored expression {} cannot be loaded: {}",

@@ -85,7 +85,7 @@ void TableEditor::update_partitions() {
   for (const PartitionMap::Member& member : partition_map(change_.catalog(), table_.oid).members) {
     const SchemaChange::Round round(change_);
     TableEditor partition(change_, *change_.catalog().tables.at(member.table->oid),
-                          may_be_in_use_ ? kMayBeInUse : "ALTER TABLE");
+                          may_have_events_ ? kMayBeInUse : "ALTER TABLE");
     partition.steps_ = steps_;
     partition.cascades_ = cascades_;
     // What the parent has dropped must not stand in the way of a step.

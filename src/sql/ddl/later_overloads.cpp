@@ -21,6 +21,14 @@ bool takes_many_types(const Routine& routine) {
          });
 }
 
+bool fit_same_calls(const Routine& before, const Routine& now) {
+  const auto is_optional = [](const RoutineParameter& each) { return !each.default_text.empty(); };
+  return before.schema == now.schema && before.name == now.name &&
+         std::ranges::equal(before.parameters, now.parameters, {}, is_optional, is_optional) &&
+         std::ranges::equal(before.parameters, now.parameters, {}, &RoutineParameter::mode,
+                            &RoutineParameter::mode);
+}
+
 std::vector<Oid> calls_of(const View& view) {
   std::vector<Oid> calls;
   for (const Mention& mention : view.mentions) {
@@ -113,7 +121,7 @@ void require_calls_keep_their_functions(SchemaChange& change, const Catalog& see
   const Catalog& catalog = change.catalog();
   for (const auto& [oid, newcomer] : catalog.routines) {
     const Routine* before = find_routine(seen, oid);
-    if (before != nullptr && before->schema == newcomer->schema && before->name == newcomer->name) continue;
+    if (before != nullptr && fit_same_calls(*before, *newcomer)) continue;
     const auto [first, end] = catalog.routine_names.equal_range({newcomer->schema, newcomer->name});
     if (std::next(first) == end) continue;
     const bool is_own = changed.contains(oid);

@@ -220,6 +220,24 @@ void for_each_entry(Runtime& runtime, const txn::Snapshot& snapshot, const Table
                [&](EvalContext& context, ByteView key) { entries.for_each(index, context, key, counted); });
 }
 
+bool for_each_possible_entry(Runtime& runtime, const txn::Snapshot& snapshot, const Table& table,
+                             const Index& index, bool (*lasting)(const SqlError&),
+                             const std::function<void(const IndexEntry&)>& visit) {
+  std::vector<bool> wanted(table.columns.size());
+  mark_indexed_columns(index, wanted);
+  RowEntries entries(runtime.memory);
+  bool met_all = true;
+  for_each_row(runtime, snapshot, table, RowDecoder(table, wanted), [&](EvalContext& context, ByteView key) {
+    try {
+      entries.for_each(index, context, key, visit);
+    } catch (const SqlError& error) {
+      if (!lasting(error)) throw;
+      met_all = false;
+    }
+  });
+  return met_all;
+}
+
 void build_index(Runtime& runtime, const Table& table, const Index& index) {
   Sorter sorter(runtime.services.workspace, runtime);
   for_each_entry(runtime, must(runtime.transaction.latest_snapshot()), table, index,

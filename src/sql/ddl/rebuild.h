@@ -25,6 +25,10 @@ void rewrite_rows(Runtime& runtime, const Table& before, const Table& after, std
 // Calls `visit` with the entry of each row that the snapshot sees.
 void for_each_entry(Runtime& runtime, const txn::Snapshot& snapshot, const Table& table, const Index& index,
                     const std::function<void(const IndexEntry&)>& visit);
+// Likewise, but passes over the rows whose error is `lasting`. False if there were any.
+bool for_each_possible_entry(Runtime& runtime, const txn::Snapshot& snapshot, const Table& table,
+                             const Index& index, bool (*lasting)(const SqlError&),
+                             const std::function<void(const IndexEntry&)>& visit);
 [[nodiscard]] SqlError duplicate_in_build(Runtime& runtime, const Table& table, const Index& index,
                                           ByteView key);
 

@@ -121,8 +121,8 @@ void limit_expressions(const std::vector<const StoredExpr*>& now,
 }
 
 TableEditor::TableEditor(SchemaChange& change, Table table, std::string_view action)
-    : change_(change), before_(table), table_(std::move(table)), may_be_in_use_(action == kMayBeInUse) {
-  if (!may_be_in_use_) change.runtime.require_unused(table_, action);
+    : change_(change), before_(table), table_(std::move(table)), may_have_events_(action == kMayBeInUse) {
+  if (!may_have_events_ || change.runtime.is_in_use(table_)) change.runtime.require_unused(table_, action);
   for (const Column& column : table_.columns)
     sources_.push_back(make_column(column.type, static_cast<std::uint32_t>(sources_.size())));
 }
@@ -327,7 +327,7 @@ void TableEditor::update_trees() {
     if (only_copies_) index.state = state;  // The rows may be what made its build fail.
     if (index.tree != TreeId{}) continue;
     index.tree = change_.create_tree();
-    index.vouched_for = needs_vouching(change_.catalog(), index);
+    index.vouched_for = needs_vouching(index);
     if (!is_new() && index.is_valid()) build_index(change_.runtime, table_, index);
   }
 }

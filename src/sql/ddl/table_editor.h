@@ -14,7 +14,7 @@ class TableEditor {
   TableEditor(SchemaChange& change, Table table, std::string_view action = "ALTER TABLE");
 
   [[nodiscard]] Table& table() { return table_; }
-  void let_partitions_be_in_use() { may_be_in_use_ = true; }
+  void let_partitions_be_in_use() { may_have_events_ = true; }
 
   // In columns.cpp. A new column's keys and checks wait for add_column_constraints(), since they may
   // name later columns.
@@ -147,7 +147,7 @@ class TableEditor {
   SchemaChange& change_;
   Table before_;
   Table table_;
-  bool may_be_in_use_;
+  bool may_have_events_;
   std::vector<ExprPtr> sources_;  // For each column, its value in terms of a row of `before_`.
   std::vector<WrittenKey> written_keys_;
   NewConstraints unverified_;

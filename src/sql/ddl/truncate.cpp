@@ -1,6 +1,7 @@
 // TRUNCATE gives tables new trees. The old ones stay readable for older snapshots.
 #include <algorithm>
 
+#include "sql/catalog/index_doubt.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/successors.h"
 #include "sql/ddl/ddl.h"
@@ -125,6 +126,7 @@ void give_empty_trees(SchemaChange& change, Table& table) {
     if (!index.primary) change.drop_tree(index.tree);
     index.tree = index.primary ? table.tree : change.create_tree();
     if (!table.is_partitioned()) index.state = IndexState::kValid;
+    index.vouched_for = needs_vouching(index);
   }
 }
 

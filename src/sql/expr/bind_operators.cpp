@@ -169,8 +169,7 @@ ExprPtr NodeBinder::in_list(std::string_view name, const PgQuery__AExpr& node) {
   const TypeId common = fixed.size() > 2 ? common_type(fixed).value_or(kUnknown) : kUnknown;
   const auto converts = [common](const ExprPtr& expr) {
     if (expr->type.id == kRecord || expr->type.id == kRecordArray) return false;  // A cast would round it.
-    if (expr->type.id == kUnknown) return !holds_composites(common);              // Likewise.
-    return can_cast(expr->type.id, common, Coercion::kImplicit);
+    return expr->type.id == kUnknown || can_cast(expr->type.id, common, Coercion::kImplicit);
   };
   if (info_of(common).array != kUnknown && std::ranges::all_of(fixed, converts)) {
     fixed.erase(fixed.begin());

@@ -84,9 +84,11 @@ class Overloads {
 
   [[nodiscard]] const Candidate& choose(std::span<const ExprPtr> args, int location,
                                         Environment& names) const {
+    std::vector<TypeId> given;
     std::vector<TypeId> types;
     for (const ExprPtr& arg : args)
-      types.push_back(type_to_match(arg->type.id, types.size(), names.catalog()));
+      types.push_back(type_to_match(given.emplace_back(arg->type.id), types.size(), names.catalog()));
+    if (types != given && has_match(given)) types = given;
     const Candidate& chosen =
         candidates_[&choose_overload(name_, signatures_, types, location, &names) - signatures_.data()];
     if (chosen.ambiguous && chosen.has_domain_twin)
@@ -96,7 +98,14 @@ class Overloads {
   }
 
  private:
-  // A partition's row passes for that of the nearest table above it that some overload takes.
+  [[nodiscard]] bool has_match(const std::vector<TypeId>& types) const try {
+    (void)choose_overload(name_, signatures_, types, -1, nullptr);
+    return true;
+  } catch (const SqlError&) {
+    return false;
+  }
+
+  // Failing a match, a partition's row passes for that of the nearest table above it that an overload takes.
   [[nodiscard]] TypeId type_to_match(TypeId given, std::size_t place, const Catalog& catalog) const {
     TypeId nearest = given;
     for (const Function& signature : signatures_) {

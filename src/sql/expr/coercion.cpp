@@ -299,8 +299,9 @@ ExprPtr ExprBinder::bind_operator(std::string_view name, ExprPtr left, ExprPtr r
 ExprPtr ExprBinder::bind_function(std::string_view name, std::vector<ExprPtr> args, int location) {
   if (const Function* of_rows =
           args.size() == 2 ? composite_comparison(name, args[0]->type.id, args[1]->type.id) : nullptr) {
-    // Literals take their types from the other side.
-    const Override compared(environment_.reads_row_to_compare, true);
+    // Literals take their types from the other side. PostgreSQL rounds those of arrays.
+    const Override compared(environment_.reads_row_to_compare,
+                            !is_array(args[0]->type.id) && !is_array(args[1]->type.id));
     for (const std::size_t i : {0U, 1U}) {
       const TypeId other = args[1 - i]->type.id;
       if (args[i]->type.id == kUnknown) {

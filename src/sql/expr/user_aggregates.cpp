@@ -51,7 +51,7 @@ class SteppedState final : public Placeable<SteppedState> {
     has_begun_ = false;
   }
   [[nodiscard]] std::size_t outside_bytes() const override { return state_.capacity(); }
-  [[nodiscard]] bool may_grow() const override { return true; }
+  [[nodiscard]] bool may_grow() const override { return info_of(shared_->call.type.id).length < 0; }
 
  private:
   std::shared_ptr<Stepper> shared_;

@@ -211,7 +211,7 @@ class PathFinder {
 
   // Its entries were made under the default settings, and perhaps by an earlier release.
   [[nodiscard]] bool means_the_same_here(const Index& index) const {
-    if (index.doubt != IndexDoubt::kNone) return false;
+    if (index.doubt > IndexDoubt::kSlight) return false;
     if (!index.reads_settings && !table_.calls_routines) return true;
     Runtime& runtime = scope_.planning.execution.runtime();
     return !index.any_expression([&](const Expr& expr) {

@@ -16,6 +16,7 @@ struct Doubted {
   Oid index = 0;
   std::string name;
   IndexDoubt doubt = IndexDoubt::kNone;
+  bool is_unique = false;
 };
 
 // Those that stop writers come first.
@@ -24,7 +25,8 @@ Doubted next_in_doubt(const Catalog& catalog) {
   for (const auto& [oid, table] : catalog.tables) {
     for (const Index& index : table->indexes) {
       if (index.doubt > next.doubt)
-        next = {oid, index.oid, qualified_name(catalog, table->schema, index.name), index.doubt};
+        next = {oid, index.oid, qualified_name(catalog, table->schema, index.name), index.doubt,
+                index.unique};
     }
   }
   return next;
@@ -34,22 +36,37 @@ bool would_recur(const SqlError& error) {
   return error.follows_from_row() || error.state.starts_with("0A") || error.state.starts_with("42");
 }
 
-bool has_all_entries(Runtime& runtime, const Table& table, const Index& index) {
+std::uint64_t count_entries(Runtime& runtime, const txn::Snapshot& snapshot, const Index& index) {
+  txn::Cursor cursor =
+      runtime.transaction.scan(snapshot, index.tree, {}, Direction::kForward, txn::Fetch::kKeys);
+  cursor.expect_to_read_all();
+  std::uint64_t count = 0;
+  while (must(cursor.next()) != nullptr) ++count;
+  return count;
+}
+
+bool has_right_entries(Runtime& runtime, const Table& table, const Index& index) {
   const txn::Snapshot snapshot = must(runtime.transaction.latest_snapshot());
   bool has_all = true;
+  std::uint64_t expected = 0;
   txn::Row found;
-  for_each_entry(runtime, snapshot, table, index, [&](const IndexEntry& entry) {
-    has_all = has_all && must(runtime.transaction.get(snapshot, index.tree, entry.key, found)) &&
-              found.value == entry.value;
-  });
-  return has_all;
+  const bool met_all =
+      for_each_possible_entry(runtime, snapshot, table, index, would_recur, [&](const IndexEntry& entry) {
+        ++expected;
+        has_all = has_all && must(runtime.transaction.get(snapshot, index.tree, entry.key, found)) &&
+                  found.value == entry.value;
+      });
+  // Only a handler can have given a row that now fails a wrong entry.
+  if (!met_all) return has_all && index.doubt == IndexDoubt::kSlight;
+  return has_all && count_entries(runtime, snapshot, index) == expected;
 }
 
 // The first row of each key holds it, so that no further duplicate gets in.
-void build_despite_duplicates(Runtime& runtime, const Table& table, const Index& index) {
+void build_what_is_possible(Runtime& runtime, const Table& table, const Index& index) {
   const txn::Snapshot snapshot = must(runtime.transaction.latest_snapshot());
-  for_each_entry(runtime, snapshot, table, index, [&](const IndexEntry& entry) {
-    (void)must(runtime.transaction.insert(snapshot, index.tree, entry.key, entry.value));
+  for_each_possible_entry(runtime, snapshot, table, index, would_recur, [&](const IndexEntry& entry) {
+    if (entry.key.size() <= kMaxKeyBytes)
+      (void)must(runtime.transaction.insert(snapshot, index.tree, entry.key, entry.value));
   });
 }
 
@@ -79,7 +96,7 @@ class Settler {
     IndexState state = IndexState::kValid;
     for (std::string failure;;) {
       try {
-        if (failure.empty() && doubted_.doubt == IndexDoubt::kCaughtErrors && passes_check()) return;
+        if (failure.empty() && doubted_.doubt != IndexDoubt::kChangedMeaning && passes_check()) return;
         rebuild(state);
         if (failure.empty()) return report_info("old_index.rebuilt", "rebuilt index {}", doubted_.name);
         return report_warning("old_index.invalid",
@@ -88,9 +105,8 @@ class Settler {
       } catch (const SqlError& error) {
         if (!would_recur(error) || state == IndexState::kAbandoned) throw;
         failure = error.message;
-        state = state == IndexState::kValid && error.state == sqlstate::kUniqueViolation
-                    ? IndexState::kBuilding
-                    : IndexState::kAbandoned;
+        state = state == IndexState::kValid && doubted_.is_unique ? IndexState::kBuilding
+                                                                  : IndexState::kAbandoned;
       }
       query("ROLLBACK");
     }
@@ -124,7 +140,7 @@ class Settler {
   bool passes_check() {
     bool passes = true;
     edit(txn::LockMode::kRead, [&](SchemaChange& change, const Table& table, Index& index) {
-      passes = index.vouched_for = has_all_entries(change.runtime, table, index);
+      passes = index.vouched_for = has_right_entries(change.runtime, table, index);
     });
     return passes;
   }
@@ -133,7 +149,7 @@ class Settler {
     edit(txn::LockMode::kBlockWrites, [&](SchemaChange& change, const Table& table, Index& index) {
       change.drop_tree(std::exchange(index.tree, change.create_tree()));
       if (state == IndexState::kValid) build_index(change.runtime, table, index);
-      if (state == IndexState::kBuilding) build_despite_duplicates(change.runtime, table, index);
+      if (state == IndexState::kBuilding) build_what_is_possible(change.runtime, table, index);
       index.state = state;
       index.vouched_for = true;
     });
