@@ -6,7 +6,7 @@
 
 **Cause.** Nothing in the log said who had written a transaction.
 
-**Fix.** A subscription begins each transaction with a note, and the decoder leaves those out when asked. The note is a truncation of no table, for which a node of 0.5.0 sends nothing (by reading).
+**Fix.** A subscription begins each transaction with a note, and the decoder leaves those out when asked. The note is a truncation of no table, for which a node of 0.5.0 sends nothing.
 
 Not chosen: each such commit also writes its subscription's progress, but once that is dropped nobody knows its tree. Refusing the option would break subscribers that are safe today.
 

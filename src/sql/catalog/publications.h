@@ -39,9 +39,26 @@ struct Publication : Object {
   std::uint64_t named_at = 0;  // Its name has meant a publication from this position on. Zero before 0.6.0.
 };
 
+// 0.5.0 refuses a catalog with a field that it does not know. So the halves of `named_at` are stored among
+// the schemas, where it takes them for dropped ones.
 void fields(auto& io, Is<Publication> auto& x) {
-  io(x.oid, x.name, x.owner, x.comment, x.all_tables, x.actions, x.via_partition_root, x.schemas);
-  io.optional(x.named_at);
+  constexpr Oid kUpperHalf = 1;
+  constexpr Oid kLowerHalf = 2;
+  io(x.oid, x.name, x.owner, x.comment, x.all_tables, x.actions, x.via_partition_root);
+  if constexpr (std::is_const_v<std::remove_reference_t<decltype(x)>>) {
+    std::map<Oid, Oid> stored = x.schemas;
+    if (x.named_at != 0) {
+      stored[kUpperHalf] = static_cast<Oid>(x.named_at >> 32);
+      stored[kLowerHalf] = static_cast<Oid>(x.named_at);
+    }
+    io(stored);
+  } else {
+    io(x.schemas);
+    x.named_at = std::uint64_t{x.schemas[kUpperHalf]} << 32 | x.schemas[kLowerHalf];
+    x.schemas.erase(kUpperHalf);
+    x.schemas.erase(kLowerHalf);
+  }
+  io.optional();
 }
 
 // What its writers need to know.
