@@ -20,5 +20,7 @@
 
 **Cost.** A gap in every sequence at each accepted loss, also one that lost nothing. Numbers that must fit six digits need a `setval` back. A lost `setval` takes effect when its log returns. A sequence that cycles is not moved.
 
-**What is left, and has no fix.** In run A nothing follows the surviving log. In run B a client calls `setval` to just before the number that A gives next, draws it, and both disks are lost. Every surviving byte is equal, so B gives that number again.
-More than ten million draws do the same. `rollback --accept-data-loss` does not leap, and says that numbers may repeat; a leap there was not tried.
+**What no leap mends.** In run A nothing follows the surviving log. In run B a client calls `setval` to just before the number that A gives next, draws it, and both disks are lost. Every surviving byte is equal, so B gives that number again.
+More than ten million draws do the same. That holds only while a sequence may move any distance on two disks. If it had to tell etcd or the archive before it went further than a leap, the runs would differ.
+Payments would then stop during a long outage of that witness, and it was not tried.
+`rollback --accept-data-loss` does not leap, and says that numbers may repeat; a leap there was not tried.

@@ -19,7 +19,7 @@ After a crash it also waits if its folder has moved to a machine that has no mar
 **Tests.** Those of older folders and of a damaged mark in `tests/cluster/test_last_writes.py`.
 
 **Cost.** A third sync in each commit of a single node, on the disk of `/var/lib`. On a crowded machine, one client's median commit took 6.5, 4.9 and 4.4 ms, against 1.2, 0.9 and 1.0 ms with the one sync of 0.5.0.
-A crashed node whose disk is moved to another machine needs `failover --accept-data-loss`, though it loses nothing.
+A crashed node whose disk is moved to another machine needs `failover --accept-data-loss`, though it loses nothing. [So does one whose clean stop etcd has lost](moved-node-waits-without-its-stop.md).
 
 **What is left, and has no fix on one machine.** In run A the node saves up to *p* and loses power. In run B all disks of the machine are copied at *p*, one more commit is acknowledged and not yet archived, the power fails, and all the copies are put back.
 Memory is empty, and every disk, etcd and the repository are equal. The node must lead in A, so it leads in B. That includes a machine with one disk that goes back to a snapshot. Only a second machine on the commit path tells them apart, and that is a standby.

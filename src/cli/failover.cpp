@@ -58,7 +58,7 @@ void describe_loss(const Survey& survey, const Member& successor, const Json& pl
   note(fmt::format(
       "The best log within reach ends at {}, on {}. Saved writes past it may exist only on {}.\n"
       "Making {} the primary loses those that are not archived, for good. Sequences may give "
-      "their numbers again, if those lie beyond the leap of up to ten million that each now takes.",
+      "their numbers again, if those lie beyond the leap that each now takes, usually ten million.",
       plan.at("log_end_lsn").get<std::string>(), plan.at("best_owner").get<std::string>(),
       fmt::join(plan.at("silent").get<Names>(), ", "), successor.name));
   if (!losses.members.empty()) {

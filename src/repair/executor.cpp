@@ -228,7 +228,7 @@ Result<> Repair::resync(Sources sources, const std::stop_token& stop) {
   TRY(fault_point("resync.marked"));
   TRY(files->shrink(start.page_count));
   if (!before.resync_mark && sources.kept)
-    TRY(take_kept_values(control, *files, start.page_count, sources.kept, progress_));
+    TRY(take_kept_values(control, *files, start.page_count, sources.kept, progress_, stop));
   PageCopier copier(*files, sources, progress_, stop,
                     sound ? raising_consistency_point(control, sources.witness) : PageCopier::BeforeWrite());
   while (true) {

@@ -7,9 +7,24 @@
 #include "runtime/fault.h"
 
 namespace tideline {
+namespace {
+
+Result<> keep_named(std::vector<Lsn>& ends, PageFiles& files, const std::stop_token& stop) {
+  std::vector<Lsn> named;
+  const auto note = [&](std::span<const Lsn> versions) {
+    std::ranges::copy_if(versions, std::back_inserter(named),
+                         [&](Lsn version) { return std::ranges::binary_search(ends, version); });
+  };
+  TRY(files.positions().list_logged(note, stop));
+  std::ranges::sort(named);
+  std::erase_if(ends, [&](Lsn end) { return !std::ranges::binary_search(named, end); });
+  return {};
+}
+
+}  // namespace
 
 Result<> take_kept_values(Control& control, PageFiles& files, std::uint64_t page_count,
-                          const AskAboutKept& ask, CopyProgress& progress) {
+                          const AskAboutKept& ask, CopyProgress& progress, const std::stop_token& stop) {
   const Path pages = control.data_dir() / data_folder::kPages;
   const bool crowded =
       !require_room(pages, page_count * kPageBytes / 2 * 3) || !fault_point("resync.has_room");
@@ -24,9 +39,11 @@ Result<> take_kept_values(Control& control, PageFiles& files, std::uint64_t page
       return std::move(answer).value_or(Bytes());  // 0.5.0 offers none.
     return fail(ErrorCode::kUnavailable, "reading from the source: {}", answer.error().message);
   };
-  // A sound node's pages must stay as they are, so it only gets back records that its versions name.
   const bool sound = control.state().condition == Condition::kSound;
-  return fetch_kept(control, ask_source, [&](std::span<const Record> records) -> Result<> {
+  const auto narrow = [&](std::vector<Lsn>& ends) {
+    return sound ? keep_named(ends, files, stop) : Result<>();
+  };
+  return fetch_kept(control, ask_source, narrow, [&](std::span<const Record> records) -> Result<> {
     std::map<PageId, Lsn> versions;
     for (const Record& record : records) {
       TRY(for_each_edit(record.edits, [&](const Edit& edit) {

@@ -50,6 +50,7 @@ Result<> keep_owner_of(const Path& folder, const Path& model) {
       return fail(file_error(errno, "handing over", made));
   }
   const std::scoped_lock lock(registry().mutex);
+  std::erase_if(registry().entries, [&](const Kept& kept) { return kept.folder == normal; });
   registry().entries.push_back({normal, facts.st_uid, facts.st_gid});
   return {};
 }

@@ -12,6 +12,7 @@
 #include <cstdlib>
 
 #include "runtime/file.h"
+#include "runtime/ownership.h"
 #include "runtime/stand_in.h"
 
 namespace tideline {
@@ -94,7 +95,9 @@ Result<std::shared_ptr<RunFile>> open_run_file(const std::string& name) {
 
 Result<Path> mark_folder() {
   if (stand_in != nullptr) return "/marks";
-  return choose_folder({"TIDELINE_MARK_DIR", "/var/lib/tideline-marks", is_writable, "/var/tmp"});
+  Path folder = TRY(choose_folder({"TIDELINE_MARK_DIR", "/var/lib/tideline-marks", is_writable, "/var/tmp"}));
+  TRY(keep_owner_of(folder));
+  return folder;
 }
 
 void remove_run_file(const std::string& name) {

@@ -1,5 +1,6 @@
 """The last writes before a crash are not archived yet. If they are gone, the shard must notice."""
 
+import os
 import shutil
 
 import pytest
@@ -72,6 +73,45 @@ def test_a_crashed_single_node_does_not_lead_on_a_machine_that_never_saw_it(mark
     assert not leads_after_a_start(lone_node, "another machine")
     lone_node.run("failover", "--accept-data-loss")
     assert lone_node.sql(PAID, node=lone_node.primary()) == []
+
+
+def test_nor_does_one_that_saved_alone_while_a_member_joined(lone_node, run_dir):
+    lone_node.sql(TABLE)
+    lone_node.run("node", "add", "n2", env={"TIDELINE_FAULTS": "log.sync=crash"}, check=False)
+    lone_node.await_state("n2", "down")
+    lone_node.await_archive()
+    lone_node.snapshot("n1", "older")
+    pay_and_lose_power(lone_node, run_dir)  # The mark on disk goes too, as on another machine.
+    (lone_node.dir / "n1").rename(lone_node.dir / "newest")
+    (lone_node.dir / "older").rename(lone_node.dir / "n1")
+    assert not leads_after_a_start(lone_node, "--accept-data-loss")
+
+
+def test_a_single_node_restarts_though_the_disk_of_its_mark_is_full(mount, marks, new_shard):
+    mount(marks, "-t", "tmpfs", "-o", "size=1m", "tmpfs")
+    lone_node = new_shard().up(standbys=0)
+    lone_node.sql(TABLE)
+    with pytest.raises(OSError, match="No space"):
+        (marks / "other").write_bytes(bytes(2 << 20))
+    crash(lone_node, "n1")
+    assert leads_after_a_start(lone_node, "TIDELINE_MARK_DIR")
+    paid = lone_node.sql(PAY)
+
+    crash(lone_node, "n1")
+    [mark] = marks.glob("*.mark")
+    mark.rename(marks / "another")
+    assert not leads_after_a_start(lone_node, "TIDELINE_MARK_DIR")
+    (marks / "other").unlink()
+    assert lone_node.sql(PAID, node=lone_node.primary()) == paid
+
+
+def test_a_mark_that_root_makes_belongs_to_the_owner_of_its_folder(as_root, folder, marks, new_shard):
+    service = 54321
+    folder.chmod(0o755)
+    marks.mkdir(0o700)
+    os.chown(marks, service, service)
+    new_shard().up(standbys=0).sql(TABLE)
+    assert [mark.stat().st_uid for mark in marks.iterdir()] == [service]
 
 
 def test_a_damaged_mark_vouches_for_nothing(marks, lone_node, run_dir):

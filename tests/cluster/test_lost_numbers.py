@@ -1,6 +1,10 @@
 """After an accepted loss, sequences do not give the numbers of the lost log again."""
 
-from unarchived_writes import crash, write_without_n3_and_crash
+import shutil
+
+import pytest
+from harness import eventually
+from unarchived_writes import TABLE, crash, write_without_n3_and_crash
 
 DRAW = "INSERT INTO payments (memo) SELECT '' FROM generate_series(1, 3000) RETURNING id"
 NEXT = "SELECT nextval('payments_id_seq')"
@@ -40,3 +44,42 @@ def test_a_sequence_passes_the_numbers_of_lost_log_that_has_returned(steady_shar
     shard.await_state("n1", "standby")
     assert shard.sql(NEXT, node=shard.primary()) > given
     assert not (shard.dir / "n1/lost-numbers").exists()
+
+
+@pytest.mark.parametrize("role", ["standby", "primary"])
+def test_a_rewind_of_a_stopped_node_keeps_those_numbers(steady_shard, role):
+    shard = steady_shard
+    given = write_without_n3_and_crash(shard, NEXT + " FROM setval('payments_id_seq', 5000000000)")
+    accept_the_loss(shard)
+    shutil.rmtree(shard.dir / "n2")
+    shard.run("cluster", "start", "n2")
+    shard.await_state("n2", "standby")
+    shard.await_sync_set("n2")
+    shard.run("rewind", "n1")
+    if role == "primary":
+        shard.run("pause")
+        crash(shard, "n3")
+    shard.run("cluster", "start", "n1")
+    if role == "primary":
+        eventually("n1 has read its log", lambda: "paused" in shard.reason("n1"))
+        shard.heard("failover", "--to", "n1")
+    shard.await_state("n1", role)
+    assert shard.sql(NEXT, node=shard.primary()) > given
+    assert not (shard.dir / "n1/lost-numbers").exists()
+
+
+def test_a_second_loss_leaps_past_the_leap_that_it_gives_up(lone_node):
+    lone_node.sql(TABLE)
+    lone_node.await_archive()
+    (lone_node.dir / "repo").rename(lone_node.dir / "away")
+    lone_node.snapshot("n1", "older")
+    given = lone_node.sql(DRAW)
+    for _ in range(3):
+        crash(lone_node, "n1")
+        shutil.rmtree(lone_node.dir / "n1")
+        shutil.copytree(lone_node.dir / "older", lone_node.dir / "n1")
+        lone_node.run("cluster", "start", "n1")
+        eventually("it waits", lambda: "--accept-data-loss" in lone_node.reason("n1"))
+        lone_node.run("failover", "--accept-data-loss", "--without-repository")
+        earlier, given = given, lone_node.sql(DRAW, node=lone_node.primary())
+        assert min(given) > max(earlier)

@@ -1,5 +1,6 @@
 """Values of a few KiB on small disks. Each takes a whole page once it is copied. Mounting takes root."""
 
+import itertools
 import shutil
 
 import pytest
@@ -48,6 +49,30 @@ def test_lost_files_are_resynced_onto_the_same_disk(mount, folder, new_shard):
     assert shard.node("n3")["kept_log_bytes"] > 30 << 20
     assert shard.sql(RIGHT, node="n3") == [(13_000,)]
     shard.run("compare")
+
+
+def test_a_resync_fetches_no_values_that_the_node_holds_as_pages(new_shard):
+    shard = new_shard().up(settings=[STEADY, "redo_time=1s"])
+    shard.sql(TABLE)
+    firsts = itertools.count(0, 1000)
+
+    def kept_after_more():
+        shard.sql(adding(next(firsts), 1000))
+        shard.await_replay()
+        shard.await_archive()
+        return (shard.node("n1").get("kept_log_bytes") or 0) > 8 << 20
+
+    eventually("values are kept", kept_after_more)
+    shard.run("cluster", "stop", "n3")
+    shutil.rmtree(shard.dir / "n3")
+    shard.run("cluster", "start", "n3")
+    shard.await_state("n3", "standby")
+    shard.run("cluster", "stop", "n3")
+    crowded = {"TIDELINE_FAULTS": "resync.has_room=fail,resync.values_taken=crash"}
+    shard.run("cluster", "start", "n3", env=crowded)
+    shard.await_state("n3", "standby")
+    shard.run("resync", "n3")
+    assert shard.sql(RIGHT, node="n3") == [(next(firsts),)]
 
 
 def test_a_node_that_missed_a_rollback_frees_room_for_it(mount, folder, new_shard):

@@ -42,3 +42,24 @@ def test_a_sequence_passes_any_number_of_log_that_is_gone(steady_shard):
     again = shard.sql(draw, node=shard.primary())
     with shows_the_bug():
         assert not set(given) & set(again)
+
+
+@known_issue("a single node that has moved needs an accepted loss, if etcd has lost its clean stop")
+def test_a_single_node_that_stopped_cleanly_moves_without_its_etcd(lone_node, run_dir):
+    lone_node.await_archive()
+    lone_node.down()
+    for file in run_dir.iterdir():
+        file.unlink()
+    shutil.copytree((lone_node.dir / "n1").rename(lone_node.dir / "left"), lone_node.dir / "n1")
+    shutil.rmtree(lone_node.dir / "etcd")
+    for name in ("etcd", "n1"):
+        lone_node.run("cluster", "start", name)
+
+    def recovered():
+        done = lone_node.run("recover-etcd", check=False)
+        return done.returncode == 0 or "another machine" in lone_node.reason("n1")
+
+    eventually("the record is back", recovered)
+    eventually("a decision", lambda: lone_node.status()["primary"] or "machine" in lone_node.reason("n1"))
+    with shows_the_bug():
+        assert lone_node.status()["primary"]

@@ -100,7 +100,7 @@ Result<Bytes> answer_about_kept(KeptLog& kept, ByteView request, const std::stop
   return fail(ErrorCode::kInvalid, "a request for kept records is malformed");
 }
 
-Result<> fetch_kept(Control& control, const AskAboutKept& ask,
+Result<> fetch_kept(Control& control, const AskAboutKept& ask, const NarrowOffer& narrow,
                     const std::function<Result<>(std::span<const Record>)>& adopt) {
   const ControlState state = control.state();
   KeptFiles& files = control.kept().files();
@@ -113,12 +113,14 @@ Result<> fetch_kept(Control& control, const AskAboutKept& ask,
   if (gaps.empty()) return {};
   const Lsn until = gaps.back().end;
   for (Lsn asked = gaps.front().start, packed; asked < until;) {
-    const std::vector<Lsn> ends =
+    std::vector<Lsn> ends =
         ends_in(TRY(ask(with_ends(Bytes(bytes_of(Wanted::kEnds)), std::array{asked, until}))));
     if (ends.empty()) break;
     if (ends.front() <= asked || ends.back() > until ||
         std::ranges::adjacent_find(ends, std::greater_equal()) != ends.end())
       return fail(ErrorCode::kUnavailable, "the source's list of kept records is malformed");
+    asked = ends.back();
+    TRY(narrow(ends));
     for (const Segments::Extent gap : gaps) {
       const std::span within(std::ranges::upper_bound(ends, gap.start),
                              std::ranges::upper_bound(ends, gap.end));
@@ -131,7 +133,6 @@ Result<> fetch_kept(Control& control, const AskAboutKept& ask,
         TRY(add_pack(files, std::max(gap.start, std::exchange(packed, records.back().end)), records));
       }
     }
-    asked = ends.back();
   }
   return {};
 }

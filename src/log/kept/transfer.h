@@ -14,9 +14,12 @@ namespace tideline {
 // Has another node of the same history call answer_about_kept(). Many threads ask at once.
 using AskAboutKept = std::function<Result<Bytes>(ByteView request)>;
 
-// Fetches the records that lie between this node's last kept file and its log. `adopt` sees each pack's
-// verified records before that is installed. The cache must be closed.
-[[nodiscard]] Result<> fetch_kept(Control& control, const AskAboutKept& ask,
+// Removes, from the ordered ends of the records on offer, those that are of no use.
+using NarrowOffer = std::function<Result<>(std::vector<Lsn>& ends)>;
+
+// Fetches the records from before this node's log that none of its kept files covers. `adopt` sees each
+// pack's verified records before that is installed. The cache must be closed.
+[[nodiscard]] Result<> fetch_kept(Control& control, const AskAboutKept& ask, const NarrowOffer& narrow,
                                   const std::function<Result<>(std::span<const Record>)>& adopt);
 
 }  // namespace tideline

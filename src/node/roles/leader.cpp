@@ -10,6 +10,7 @@
 #include "node/roles/carried_numbers.h"
 #include "node/roles/copies.h"
 #include "node/roles/identity.h"
+#include "node/roles/lost_numbers.h"
 #include "node/roles/notices.h"
 #include "node/roles/rival_check.h"
 #include "node/roles/write_stop.h"
@@ -112,9 +113,8 @@ Result<> Leader::run(const std::string& why, Order* order) {
   interrupt.emplace(turn_.stop, [&instance] { instance.interrupt(); });
   instance.database().set_standby_horizon(Lsn());
   Result<> promoted = instance.promote(*sender_, *links_.records.known());
-  const std::uint64_t loss = recorded.last_loss() > recorded.last_rollback() ? recorded.last_loss() : 0;
   if (promoted)
-    promoted = sql::leap_past_lost_numbers(instance.database(), loss, loss > victory_.claim.timeline.number);
+    promoted = leave_lost_numbers_behind(storage_, instance.database(), victory_.claim, turn_.stop);
   interrupt.reset();
   // A damaged node must not campaign again.
   if (!promoted && !mending_.mend_before_retry(instance.cache(), turn_.stop)) TRY(service_.check_instance());
@@ -273,7 +273,9 @@ void Leader::watch_for_successor(const std::stop_token& stop) {
 }
 
 Result<> Leader::finish_replay(Lsn started) {
-  if (!standing_.view().serving()) standing_.set_reason("replaying its log before it takes writes");
+  const std::string doubt = sync_keeper_->doubt();  // Only saved log is replayed.
+  if (!standing_.view().serving())
+    standing_.set_reason(doubt.empty() ? "replaying its log before it takes writes" : doubt);
   if (const Result<> opened = service_.open_instance(); !opened) {
     if (opened.error().code == ErrorCode::kCorrupt) service_.give_up_on(opened.error());
     return opened;

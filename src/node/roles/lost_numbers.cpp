@@ -14,6 +14,7 @@ namespace {
 constexpr Format kFormat{"TLLOSNUM", 1};  // The numbers of each loss, sized.
 constexpr Duration kWaitForSaving = 30s;
 constexpr Duration kWaitForAnswer = 2 * kWaitForSaving;
+constexpr std::uint64_t kMostLostLeaps = 9;  // Failed elections use up timelines too.
 
 Result<Bytes> read_kept(const Path& path) {
   const Result<Bytes> sealed = read_file(path);
@@ -24,6 +25,25 @@ Result<Bytes> read_kept(const Path& path) {
 void warn_of_repeats(const Error& why) {
   report_warning("sequences.not_moved", "sequences may give the numbers of this node's lost log again: {}",
                  why.message);
+}
+
+Result<> pass_each(txn::Database& database, ByteView numbers) {
+  for (Decoder in(numbers); in.ok() && !in.finished();)
+    TRY(TRY(sql::GivenNumbers::decode(in.get_sized())).pass(database, sql::GivenNumbers::Drawn::kMaybeSince));
+  return {};
+}
+
+void forget(const Path& path) {
+  if (remove_file(path)) (void)sync_directory(path.parent_path());
+}
+
+// Each timeline that is lost as a whole may have begun with a leap.
+std::uint64_t count_lost_leaps(const History& history, Timeline last_recorded) {
+  std::uint64_t reached = 0;
+  for (const History::Entry& entry : history.entries()) {
+    if (entry.timeline.number <= last_recorded.number) reached = entry.timeline.number;
+  }
+  return std::min(last_recorded.number - reached, kMostLostLeaps);
 }
 
 }  // namespace
@@ -68,7 +88,7 @@ bool hand_over_lost_numbers(Links& links, const Member& primary, const std::stop
   } else {
     return false;
   }
-  if (remove_file(path)) (void)sync_directory(links.config.data_dir);
+  forget(path);
   return true;
 }
 
@@ -79,12 +99,29 @@ Result<> pass_lost_numbers(Service& service, ByteView numbers, const std::stop_t
   if (service.serving.borrow() && !service.clients->stats().open)
     return fail(ErrorCode::kUnavailable, "the primary takes no writes");
   txn::Database& database = service.instance()->database();
-  for (Decoder in(numbers); in.ok() && !in.finished();)
-    TRY(TRY(sql::GivenNumbers::decode(in.get_sized())).pass(database, sql::GivenNumbers::Drawn::kMaybeSince));
+  TRY(pass_each(database, numbers));
   Log& log = database.cache().log();
   if (log.saved().wait(log.end(), now() + kWaitForSaving, EitherStop(stop, leader.recalled()).token()))
     return {};
   return fail(ErrorCode::kTimeout, "no standby has saved the move of sequences yet");
+}
+
+Result<> leave_lost_numbers_behind(Storage& storage, txn::Database& database, const ShardRecord& claim,
+                                   const std::stop_token& stop) {
+  const Log& log = storage.log();
+  const std::uint64_t loss = claim.last_loss() > claim.last_rollback() ? claim.last_loss() : 0;
+  TRY(sql::leap_past_lost_numbers(database, loss, loss > claim.timeline.number,
+                                  count_lost_leaps(log.history(), claim.timeline)));
+
+  const Path path = storage.control().data_dir() / data_folder::kLostNumbers;
+  const Result<Bytes> kept = read_kept(path);
+  if (!kept) warn_of_repeats(kept.error());
+  if (!kept || kept->empty()) return {};
+  TRY(pass_each(database, *kept));
+  // There may be no standby to wait for yet.
+  if (!log.flushed().wait(log.end(), kNever, stop)) return fail(ErrorCode::kStopped, "the turn ended");
+  forget(path);
+  return {};
 }
 
 }  // namespace tideline

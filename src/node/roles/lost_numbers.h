@@ -15,4 +15,9 @@ namespace tideline {
 // The primary's part. It succeeds once the move is saved.
 [[nodiscard]] Result<> pass_lost_numbers(Service& service, ByteView numbers, const std::stop_token& stop);
 
+// For a new primary, before a client is in. Sequences leap if `claim` has a loss that they have yet to leap
+// for, and pass the numbers that this node itself still keeps.
+[[nodiscard]] Result<> leave_lost_numbers_behind(Storage& storage, txn::Database& database,
+                                                 const ShardRecord& claim, const std::stop_token& stop);
+
 }  // namespace tideline

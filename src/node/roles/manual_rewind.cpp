@@ -2,6 +2,7 @@
 #include "node/roles/manual_rewind.h"
 
 #include "node/config/settings.h"
+#include "node/roles/lost_numbers.h"
 #include "node/roles/page_sources.h"
 #include "pages/files.h"
 #include "repair/damaged_pages.h"
@@ -95,6 +96,7 @@ Result<RewindSummary> rewind_stopped_node(const Config& config, bool dry_run, Co
     // Here, so that a dry run meets what would stop the real one.
     if (summary.diverged) TRY(PageFiles::open(storage.control(), storage.control().state().page_count));
     if (dry_run || !summary.diverged) return summary;
+    TRY(keep_lost_numbers(storage, record, plan.fork));
     Repair steps(storage, facts, plan, progress);
     TRY(steps.prepare_log([] {}, stop));
     if (plan.pages == PagesToCopy::kNone) return summary;

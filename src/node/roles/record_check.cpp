@@ -49,6 +49,10 @@ Result<> require_no_stray_copy(Links& links, const ShardRecord& record) {
       links.config.name);
 }
 
+bool saves_alone(const ShardRecord& record, const std::string& name) {
+  return record.primary == name && (record.members.size() == 1 || record.growing);
+}
+
 // Only the machine that it crashed on knows how far a single node had saved.
 Result<> require_no_move_after_crash(Links& links, const ShardRecord& record) {
   if (record.stopped_at || record.lossy_timeline > record.timeline.number ||
@@ -57,16 +61,16 @@ Result<> require_no_move_after_crash(Links& links, const ShardRecord& record) {
       TRY(SavedMark::read(record, links.config)).timeline >= record.timeline)
     return {};
   return fail(ErrorCode::kUnavailable,
-              "{0} did not stop cleanly, and last ran on another machine, so this folder may be an older "
-              "copy. Start {0} there; if that is lost for good, or this is its newest folder, run `tideline "
-              "failover --accept-data-loss`",
+              "{0} last ran on another machine, and etcd knows of no clean stop, so this folder may be an "
+              "older copy. Start {0} there; if that is lost for good, or this is its newest folder, run "
+              "`tideline failover --accept-data-loss`",
               links.config.name);
 }
 
 // What a primary saved on one disk, only its machine may know of.
 Result<> require_all_saved_alone(Standing& standing, Links& links, const ShardRecord& record,
                                  Reports probed) {
-  if (record.primary != links.config.name || (record.members.size() > 1 && !record.growing)) return {};
+  if (!saves_alone(record, links.config.name)) return {};
   const LogTip saved = TRY(SavedMark::read(record, links.config));
   if (std::max(record.lossy_timeline, record.restored_timeline) > saved.timeline.number) return {};
   const NodeReport own = standing.report();  // After the marks, which a running primary still raises.
@@ -139,7 +143,7 @@ Result<> check_witnesses(Standing& standing, Links& links, const ShardRecord& re
 Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record, Reports probed,
                                  const std::stop_token& stop, const Names& lost) {
   TRY(check_witnesses(standing, links, record, probed, stop, lost));
-  return record.members.size() == 1 ? require_no_move_after_crash(links, record) : Result<>();
+  return saves_alone(record, links.config.name) ? require_no_move_after_crash(links, record) : Result<>();
 }
 
 }  // namespace tideline

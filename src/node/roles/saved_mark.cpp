@@ -52,10 +52,16 @@ Result<LogTip> read_stored(const ShardRecord& record, const Config& config) {
   return LogTip{mark.timeline, mark.durable};
 }
 
-Result<File> create_file(const ShardRecord& record, const Config& config, Timeline timeline) {
+// An earlier one is used again, since a full disk has no room for another.
+Result<File> open_file(const ShardRecord& record, const Config& config, Timeline timeline) {
   const Path path = TRY(path_of(record, config));
+  constexpr OpenMode kMode{.write = true, .urgency = Urgency::kCommit};
+  if (Result<File> earlier = File::open(path, kMode)) {
+    TRY(sync_directory(path.parent_path()));  // Its maker may have crashed before that.
+    return earlier;
+  }
   TRY(replace_file(path, kFormat.seal(bytes_of(FlushMark{timeline, {}}))));
-  return File::open(path, {.write = true, .urgency = Urgency::kCommit});
+  return File::open(path, kMode);
 }
 
 }  // namespace
@@ -70,7 +76,7 @@ Result<LogTip> SavedMark::read(const ShardRecord& record, const Config& config) 
 
 Result<SavedMark> SavedMark::begin(const ShardRecord& record, const Config& config, Timeline timeline) {
   std::shared_ptr<RunFile> opened = TRY(open_words(record, config));
-  File file = TRY(with_advice(create_file(record, config, timeline)));
+  File file = TRY(with_advice(open_file(record, config, timeline)));
   // In this order, a crash never leaves a position under another timeline than its own.
   RunFile& words = *opened;
   words[kPosition] = 0;

@@ -234,12 +234,14 @@ Result<> GivenNumbers::pass(txn::Database& database, Drawn drawn) const try {
   return not_moved(error);
 }
 
-Result<> leap_past_lost_numbers(txn::Database& database, std::uint64_t loss, bool is_new) try {
+Result<> leap_past_lost_numbers(txn::Database& database, std::uint64_t loss, bool is_new,
+                                std::uint64_t lost_leaps) try {
   const auto number = static_cast<std::int64_t>(loss);
   Lsn logged_at;
   const auto noted = TRY(txn::Sequences::read_logged(database.cache(), kLastLeapSequence, logged_at));
   if (noted && noted->last >= number) return {};
-  if (number > 0 && (noted || is_new)) {
+  const std::uint64_t leaps = number > 0 && (noted || is_new) ? lost_leaps + 1 : 0;
+  for (std::uint64_t leap = 0; leap < leaps; ++leap) {
     const CatalogPtr catalog = newest_catalog(database);
     for (const auto& [oid, sequence] : catalog->sequences) {
       move_on(database, *catalog, *sequence, [&rules = sequence->rules](txn::SequenceState state) {

@@ -58,7 +58,9 @@ class GivenNumbers {
 // On every start as primary, before a client is in. `loss` is the number of the newest timeline that gave up
 // log which nobody could read, or zero. Sequences leap once for each, by more than such log is likely to have
 // given. In a database that has no note of this yet, they do so only if the loss `is_new`.
-[[nodiscard]] Result<> leap_past_lost_numbers(txn::Database& database, std::uint64_t loss, bool is_new);
+// They first repeat the `lost_leaps`, which that log may hold.
+[[nodiscard]] Result<> leap_past_lost_numbers(txn::Database& database, std::uint64_t loss, bool is_new,
+                                              std::uint64_t lost_leaps);
 
 // What a transaction drew after it changed the catalog. It may have given those sequences new trees, whose
 // ranges count for nothing at a target before its end. So it logs them again once it has ended.
