@@ -51,7 +51,13 @@ def test_standbys_that_never_heard_of_their_removal_do_not_elect(new_shard, repo
         if repository == "away":
             (shard.dir / "repo").rename(shard.dir / "unmounted")
     doubt = re.compile("newer shard record|gone back in time|went back")
-    eventually("n2 doubts etcd", lambda: doubt.search(shard.refusal("failover", "--to", "n2")))
+
+    def doubts():
+        refusal = shard.refusal("failover", "--to", "n2")
+        print(refusal)  # Shown if the test fails.
+        return doubt.search(refusal)
+
+    eventually("n2 doubts etcd", doubts)
     assert not shard.status()["primary"]
 
 
