@@ -1,6 +1,7 @@
 #include "sql/catalog/store.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "sql/catalog/index_doubt.h"
 #include "sql/catalog/partitions.h"
@@ -17,6 +18,12 @@ namespace tideline::sql {
 namespace {
 
 constexpr std::size_t kCachedVersions = 4;
+constexpr std::size_t kMostIdleVersions = 12;
+
+std::atomic<std::uint64_t>& load_count() {
+  static std::atomic<std::uint64_t> count = 0;
+  return count;
+}
 
 Bytes key_of(ObjectKind kind, std::string_view name = {}) { return static_cast<char>(kind) + Bytes(name); }
 
@@ -113,6 +120,7 @@ std::optional<std::string_view> name_in_key(ByteView key) {
 
 CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snapshot,
                         const Catalog* previous) {
+  ++load_count();
   auto catalog = std::make_shared<Catalog>();
   catalog->version = snapshot.catalog_version();
   std::vector<std::pair<std::shared_ptr<Table>, IfUnbound>> unbound;
@@ -186,6 +194,8 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
   return catalog;
 }
 
+std::uint64_t catalogs_loaded() { return load_count(); }
+
 txn::RowHeader version_of_definition(txn::Transaction& transaction, const txn::Snapshot& snapshot,
                                      const Table& table) {
   txn::Row row;
@@ -201,7 +211,23 @@ CatalogPtr CatalogCache::get(txn::Transaction& transaction, const txn::Snapshot&
   }
   recent_.push_front(load_catalog(transaction, snapshot, recent_.empty() ? nullptr : recent_.front().get()));
   if (recent_.size() > kCachedVersions) recent_.pop_back();
+  const std::scoped_lock idle_lock(idle_mutex_);
+  if (!newest_ || newest_->version < recent_.front()->version) newest_ = recent_.front();
   return recent_.front();
+}
+
+CatalogPtr CatalogCache::newest() {
+  const std::scoped_lock lock(idle_mutex_);
+  return newest_;
+}
+
+bool CatalogCache::may_keep_idle(const CatalogPtr& catalog) {
+  const std::scoped_lock lock(idle_mutex_);
+  if (std::ranges::any_of(kept_idle_, [&](const auto& kept) { return is_same(kept, catalog); })) return true;
+  std::erase_if(kept_idle_, [](const auto& kept) { return kept.expired(); });
+  if (kept_idle_.size() == kMostIdleVersions) return false;
+  kept_idle_.emplace_back(catalog);
+  return true;
 }
 
 Oid CatalogWriter::new_oid() {

@@ -30,6 +30,8 @@ inline constexpr TreeId kDescriptionTree = txn::catalog_tree(4);    // See table
 // What `snapshot` sees. Shares unchanged tables with `previous`, which may be null.
 [[nodiscard]] CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snapshot,
                                       const Catalog* previous);
+// How often this process has called that. Each call takes time by the size of the whole catalog.
+[[nodiscard]] std::uint64_t catalogs_loaded();
 
 // Of the table's record, which `snapshot` must see.
 [[nodiscard]] txn::RowHeader version_of_definition(txn::Transaction& transaction,
@@ -40,10 +42,17 @@ class CatalogCache {
  public:
   // `transaction` must not have changed the catalog.
   [[nodiscard]] CatalogPtr get(txn::Transaction& transaction, const txn::Snapshot& snapshot);
+  // Of all that get() has loaded. It may be outdated.
+  [[nodiscard]] CatalogPtr newest();
+  // No budget counts a catalog, so all idle sessions together may keep only a few versions alive.
+  [[nodiscard]] bool may_keep_idle(const CatalogPtr& catalog);
 
  private:
   Mutex mutex_;
   std::deque<CatalogPtr> recent_;  // Guarded by mutex_. The newest first.
+  Mutex idle_mutex_;               // Guards the two below, and is not held during a load.
+  CatalogPtr newest_;
+  std::vector<std::weak_ptr<const Catalog>> kept_idle_;
 };
 
 // Callers hold the lock of each object that they replace or erase.

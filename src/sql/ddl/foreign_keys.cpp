@@ -132,13 +132,22 @@ void list_child(Table& parent, Oid child, Oid newest_key) {
 }
 
 // The lock waits for writers whose plans do not know of a new key.
-void tell_parent(SchemaChange& change, Oid parent, Oid child, Oid newest_key) {
+void tell_parent(SchemaChange& change, Oid parent, const std::vector<std::pair<Oid, Oid>>& children) {
   change.lock(parent, txn::LockMode::kBlockWrites);
   const Table* found = change.catalog().find_table(parent);
   if (found == nullptr) return;
   Table table = *found;
-  list_child(table, child, newest_key);
+  for (const auto& [child, newest_key] : children) list_child(table, child, newest_key);
   change.save(table);
+}
+
+// Whether all partitions of a table may have the same to tell `parent`, which none of them edits otherwise.
+bool is_told_with_siblings(const Catalog& catalog, const Table& child, Oid parent) {
+  const Table* above = catalog.find_table(child.partition_of);
+  const Table* referenced = catalog.find_table(parent);
+  const auto is_own = [&](const ForeignKey& key) { return key.parent == parent && key.inherited_from == 0; };
+  return above != nullptr && referenced != nullptr && std::ranges::none_of(child.foreign_keys, is_own) &&
+         lineage_of(catalog, *above).back() != lineage_of(catalog, *referenced).back();
 }
 
 // Gives those of the children that no longer refer to `parent`. All are locked before any is saved, since the
@@ -146,6 +155,7 @@ void tell_parent(SchemaChange& change, Oid parent, Oid child, Oid newest_key) {
 std::set<Oid> drop_keys_of(SchemaChange& change, std::vector<Oid> children, Oid parent,
                            const std::function<bool(const ForeignKey&)>& doomed,
                            const std::string& because_of, bool cascade) {
+  if (!children.empty()) change.runtime.show_catalog_edits();
   std::erase_if(children, [&](Oid child) {
     return std::ranges::none_of(change.catalog().tables.at(child)->foreign_keys, doomed);
   });
@@ -293,6 +303,7 @@ void TableEditor::retype_foreign_keys(std::uint16_t column, bool keeps_values) {
 
 // Those keys change only under this table's lock, so the children need none to be read.
 void TableEditor::for_each_key_to_here(const std::function<void(const Table&, const ForeignKey&)>& visit) {
+  if (!table_.children.empty()) change_.runtime.show_catalog_edits();
   for (const Oid oid : table_.children) {
     const Table& child = oid == table_.oid ? table_ : *change_.catalog().tables.at(oid);
     for (const ForeignKey& key : child.foreign_keys) {
@@ -370,13 +381,21 @@ void TableEditor::update_parents() {
     const Oid newest = key_to(table_, parent);
     if (parent == table_.oid) {
       list_child(table_, parent, newest);
-    } else if (newest != key_to(before_, parent)) {
-      tell_parent(change_, parent, table_.oid, newest);
+    } else if (newest == key_to(before_, parent)) {
+      continue;
+    } else if (is_told_with_siblings(change_.catalog(), before_, parent) &&
+               is_told_with_siblings(change_.catalog(), table_, parent)) {
+      change_.lock(parent, txn::LockMode::kBlockWrites);
+      change_.untold_children[parent].emplace_back(table_.oid, newest);
+    } else {
+      tell_parent(change_, parent, {{table_.oid, newest}});
     }
   }
 }
 
 void TableEditor::verify_foreign_keys() {
+  for (const auto& [parent, children] : std::exchange(change_.untold_children, {}))
+    tell_parent(change_, parent, children);
   for (const std::pair<Oid, Oid>& unverified : unverified_keys_) {
     const Oid child = unverified.first;
     const auto key_in = [&](const Catalog& catalog) -> const ForeignKey* {
@@ -389,7 +408,9 @@ void TableEditor::verify_foreign_keys() {
     for (const Oid table : {child, key->parent}) change_.acquire(table, txn::LockMode::kRead);
     // The parent's index may be rebuilt at any time, so the catalog must be the snapshot's.
     const txn::Snapshot snapshot = must(change_.runtime.transaction.latest_snapshot());
-    const CatalogPtr catalog = load_catalog(change_.runtime.transaction, snapshot, &change_.catalog());
+    CatalogPtr catalog = change_.runtime.latest_catalog();
+    if (catalog->version != snapshot.catalog_version())
+      catalog = load_catalog(change_.runtime.transaction, snapshot, catalog.get());
     Reference(change_.runtime, catalog, *catalog->tables.at(child), *key_in(*catalog)).verify_all(snapshot);
   }
 }
@@ -432,11 +453,19 @@ void drop_foreign_keys_of(SchemaChange& change, Oid oid, const std::set<Oid>& go
     const auto doomed = [referenced](const ForeignKey& key) { return key.parent == referenced->oid; };
     for (const Oid child :
          drop_keys_of(change, std::move(staying), referenced->oid, doomed, "table " + table.name, cascade)) {
-      if (!going.contains(referenced->oid)) tell_parent(change, referenced->oid, child, 0);
+      if (!going.contains(referenced->oid)) tell_parent(change, referenced->oid, {{child, 0}});
     }
   }
   for (const ForeignKey& key : table.foreign_keys) {
-    if (!going.contains(key.parent)) tell_parent(change, key.parent, oid, 0);
+    if (going.contains(key.parent)) continue;
+    change.lock(key.parent, txn::LockMode::kBlockWrites);
+    const Table* found = change.catalog().find_table(key.parent);
+    if (found == nullptr || std::ranges::count(found->children, oid) == 0) continue;
+    Table parent = *found;  // It hears of all at once.
+    for (const Oid child : found->children) {
+      if (going.contains(child)) list_child(parent, child, 0);
+    }
+    change.save(parent);
   }
 }
 

@@ -82,6 +82,7 @@ void TableEditor::fit_partitioning() {
 
 void TableEditor::update_partitions() {
   if (only_) return;
+  change_.runtime.show_catalog_edits();  // A partition sees its new parent, but need not see its siblings.
   for (const PartitionMap::Member& member : partition_map(change_.catalog(), table_.oid).members) {
     const SchemaChange::Round round(change_);
     TableEditor partition(change_, *change_.catalog().tables.at(member.table->oid),

@@ -80,8 +80,9 @@ void rename_member(SchemaChange& change, const Table& top, const PgQuery__Rename
     Table table = *each;
     of_column ? rename_column(table, statement.subname, statement.newname)
               : rename_constraint(change, table, statement.subname, statement.newname);
-    change.save(table);
+    change.save_unshown(table);
   }
+  change.runtime.show_catalog_edits();
 }
 
 }  // namespace

@@ -129,6 +129,10 @@ void SchemaChange::require_whole_snapshot() {
 }
 
 void SchemaChange::acquire(std::uint64_t number, txn::LockMode mode) {
+  if (unshown_.contains(static_cast<Oid>(number))) {
+    runtime.show_catalog_edits();
+    unshown_.clear();
+  }
   txn::Transaction& transaction = runtime.transaction;
   if (!can_begin_again_) return must(transaction.lock_table(number, mode, patience_));
   // A table has several locks. Whoever holds this one may come to need another that the statement has taken.
@@ -498,8 +502,8 @@ Oid SchemaChange::claim(Oid schema, const std::string& name) {
 }
 
 void SchemaChange::release(Oid schema, const std::string& name) {
+  if (!runtime.transaction.changed_catalog()) runtime.catalog_changed();  // As in claim().
   writer_.release_name(schema, name);
-  runtime.catalog_changed();
 }
 
 void SchemaChange::rename(Oid schema, std::string& name, const std::string& to) {

@@ -111,9 +111,18 @@ class SchemaChange {
 
   template <class T>
   void save(const T& object) {
+    save_unshown(object);
+    runtime.show_catalog_edits();
+    unshown_.clear();
+  }
+  // Spares loading the catalog anew for each of many objects. Locking one of them shows them all, so nobody
+  // edits an outdated record. The caller ends with Runtime::show_catalog_edits().
+  template <class T>
+  void save_unshown(const T& object) {
     if constexpr (std::derived_from<T, Object>) {
       rely_on_schema(object);
       changed_.insert(object.oid);
+      unshown_.insert(object.oid);
     }
     if constexpr (std::same_as<T, Table>) {
       rely_on_others(object, relations_used_by(object));
@@ -126,7 +135,7 @@ class SchemaChange {
         require_lasting_types(object, types_used_by(object));
     }
     writer_.put(object);
-    runtime.catalog_changed();
+    runtime.catalog_changed_unshown();
   }
   void erase(const auto& object) {
     changed_.insert(object.oid);
@@ -138,6 +147,8 @@ class SchemaChange {
 
   Runtime& runtime;
   bool is_drop = false;  // Then the owner of a schema counts as the owner of what it holds.
+  // By referenced table: the partitions that it has yet to hear of, each with its newest key to it, or 0.
+  std::map<Oid, std::vector<std::pair<Oid, Oid>>> untold_children;
 
  private:
   // As rely_on(), for its owner, its grantees and these relations.
@@ -158,6 +169,7 @@ class SchemaChange {
   std::set<Oid> created_in_;
   std::set<Oid> locked_;
   std::set<Oid> changed_;
+  std::set<Oid> unshown_;  // Those of them that catalog() may lack.
   std::vector<std::pair<CatalogPtr, MemoryCharge>> seen_;
   std::set<std::pair<Oid, std::string>> claimed_;
   std::set<Oid> relied_on_;

@@ -335,6 +335,7 @@ void TableEditor::update_trees() {
 // A key is tested once all partitions on both its sides are in their new form.
 void TableEditor::save() {
   store();
+  change_.runtime.show_catalog_edits();
   verify_foreign_keys();
 }
 
@@ -360,7 +361,7 @@ void TableEditor::store() {
   if (table_.is_partitioned()) fit_partitioning();
   update_parents();
   update_trees();
-  change_.save(table_);
+  change_.save_unshown(table_);
   if (!table_.dropped_columns.empty()) change_.runtime.services.has_dropped_columns = true;
   if (table_.is_partitioned()) update_partitions();
 }

@@ -199,11 +199,14 @@ void EventQueue::release(const Mark& mark) noexcept {
   level_ = mark.level - 1;
 }
 
+void EventQueue::forget_other_catalog() noexcept {
+  if (catalog_ == runtime_.shared_catalog()) return;
+  references_.clear();
+  catalog_ = runtime_.shared_catalog();
+}
+
 Reference* EventQueue::find(const QueuedEvent::Head& head) {
-  if (catalog_ != runtime_.shared_catalog()) {
-    references_.clear();
-    catalog_ = runtime_.shared_catalog();
-  }
+  forget_other_catalog();
   if (const auto known = references_.find(head.source); known != references_.end())
     return known->second.get();
   const Table* child = catalog_->find_table(head.table);

@@ -81,6 +81,8 @@ class EventQueue {
       run_deferred(true);
   }
   void end_transaction() noexcept;
+  // Drops the checks of keys that it has prepared, unless they are of the statement's catalog.
+  void forget_other_catalog() noexcept;
 
   // SET CONSTRAINTS, for these keys and triggers. Nothing stands for ALL.
   using Sources = std::optional<std::span<const Oid>>;

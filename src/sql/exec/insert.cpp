@@ -111,9 +111,17 @@ class Insert final : public Operator {
     while (defer_next()) {
       ++execution().rows_written;
       if (writer().wants_flush()) flush();
+      writers_.relieve_memory([this] { finish_all(); });
     }
-    flush_all();
-    for (TargetWriters::Leaf* leaf : writers_.used()) leaf->writer.finish_deferred();
+    finish_all();
+  }
+
+  void finish_all() {
+    for (TargetWriters::Leaf* leaf : writers_.used()) {
+      writers_.turn_to(*leaf);
+      flush();
+      leaf->writer.finish_deferred();
+    }
   }
 
   void flush_all() {

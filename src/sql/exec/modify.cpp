@@ -173,13 +173,18 @@ class RowChanger : public TargetOperator {
       defer();
       ++execution().rows_written;
       if (writer().wants_flush()) flush();
+      writers().relieve_memory([this] { finish_all(); });
     }
+    finish_all();
+    return false;
+  }
+
+  void finish_all() {
     for (TargetWriters::Leaf* leaf : writers().used()) {
       turn_to(*leaf);
       flush();
       leaf->writer.finish_deferred();
     }
-    return false;
   }
 
   // False if its rows cannot be written in batches.

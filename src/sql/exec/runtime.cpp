@@ -61,6 +61,7 @@ void Runtime::require_not_for_index() const {
 }
 
 void Runtime::enter(StatementFrame& inner) {
+  show_catalog_edits();
   const StatementFrame& caller = *frame_;
   const char* const here = static_cast<const char*>(__builtin_frame_address(0));
   inner.depth_ = caller.depth_ + 1;
@@ -158,6 +159,7 @@ txn::Snapshot Runtime::take_snapshot() {
   txn::Snapshot snapshot = frame_->fixed_snapshot_ ? transaction.share(transaction, frame_->fixed_snapshot_)
                                                    : must(transaction.snapshot());
   mode.has_queried = true;
+  show_catalog_edits();
   follow(snapshot);
   frame_->kept_types_.reset();
   if (!frame_->label_catalogs_.empty()) [[unlikely]] {
@@ -177,6 +179,29 @@ const CatalogPtr& Runtime::lend_catalog() {
   CatalogView& view = frame_->view_;
   if (view.lent != view.catalog) view.lent = with_own_count(view.catalog);
   return view.lent;
+}
+
+void Runtime::let_go_of_catalogs() {
+  CatalogView& view = outermost_.view_;
+  if (!view.catalog) return;
+  const bool is_plain = view.edits == 0 && !outermost_.newer_rights_ && outermost_.label_catalogs_.empty();
+  if (is_plain && !is_same(kept_while_idle_, view.catalog) && services.catalogs.may_keep_idle(view.catalog))
+    kept_while_idle_ = view.catalog;
+  if (!is_plain || !is_same(kept_while_idle_, view.catalog)) {
+    view = {};
+    has_let_go_ = true;
+    outermost_.newer_rights_.reset();
+    outermost_.newer_labels_ = nullptr;
+    outermost_.label_catalogs_.clear();
+  }
+  if (latest_view_.catalog != view.catalog) latest_view_ = {};
+  earlier_view_ = {};
+  outermost_.kept_types_.reset();
+  events.forget_other_catalog();
+}
+
+void Runtime::regain_catalog() {
+  if (std::exchange(has_let_go_, false)) outermost_.view_ = {services.catalogs.newest()};
 }
 
 const CatalogPtr& Runtime::latest_catalog() {

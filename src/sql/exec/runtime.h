@@ -163,7 +163,18 @@ class Runtime final : public Environment {
   void catalog_changed() {
     ++catalog_edits_;
     writes_with_all_edits_ = UINT64_MAX;
+    has_unshown_edits_ = false;
   }
+  // Instead, for one of many changes that do not look at one another. Catalogs may lack it until
+  // show_catalog_edits(), or until a statement begins inside this one.
+  void catalog_changed_unshown() { has_unshown_edits_ = true; }
+  void show_catalog_edits() {
+    if (has_unshown_edits_) catalog_changed();
+  }
+  // Between transactions, when the client may be silent for long. Nothing may then use catalog() until
+  // regain_catalog().
+  void let_go_of_catalogs();
+  void regain_catalog();
   // Throws 40001 if the table is no longer as `seen` has it, for a writer would miss a new index. Likewise
   // if a column's domain has another default, or a default partition has a new sibling.
   void require_unchanged(const Catalog& seen, const Object& table);
@@ -322,6 +333,9 @@ class Runtime final : public Environment {
   StatementFrame* frame_ = &outermost_;
   CatalogView latest_view_;
   CatalogView earlier_view_;  // The last that had `only_writes`.
+  std::weak_ptr<const Catalog> kept_while_idle_;
+  bool has_let_go_ = false;
+  bool has_unshown_edits_ = false;
   std::uint64_t catalog_edits_ = 1;
   std::uint64_t writes_with_all_edits_ =
       UINT64_MAX;  // Those that the first snapshot after the last edit saw.

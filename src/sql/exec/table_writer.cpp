@@ -569,6 +569,7 @@ void TableWriter::insert_deferred(const txn::BatchWrite& write) {
 
 void TableWriter::finish_deferred() {
   if (deferred_) deferred_->entries.apply(execution_.snapshot);
+  deferred_.reset();
 }
 
 void TableWriter::release_buffers() noexcept {

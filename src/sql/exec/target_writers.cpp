@@ -70,6 +70,16 @@ void TargetWriters::turn_to(Oid leaf) {
   current_ = &next;
 }
 
+bool TargetWriters::holds_too_much() {
+  constexpr std::int64_t kWorthWritingOut = kMiB;
+  Runtime& runtime = execution_.runtime();
+  const std::int64_t held = runtime.account.held();
+  least_held_ = std::min(least_held_, held);
+  // Well before the leaves' sorters would spill, each to a file of its own.
+  const MemoryBudget& budget = runtime.services.workspace.budget;
+  return held - least_held_ > kWorthWritingOut && budget.used() > budget.spilling_mark() / 4 * 3;
+}
+
 void TargetWriters::route(const Value* row) {
   key_arena_.reset();
   EvalContext context{&execution_.runtime(), &key_arena_, row};

@@ -47,8 +47,16 @@ class TargetWriters {
   [[nodiscard]] std::span<Leaf* const> used() const {
     return map_ != nullptr ? used_ : std::span(&current_, 1);
   }
+  // Each leaf has buffers that cannot spill. If memory is short, this has `finish` write out all of them.
+  template <class Finish>
+  void relieve_memory(Finish finish) {
+    if (used_.size() < 2 || !holds_too_much()) return;
+    finish();
+    least_held_ = execution_.runtime().account.held();
+  }
 
  private:
+  bool holds_too_much();
   std::unique_ptr<Leaf> make_leaf(const Table& table);
   txn::Outcome move_row(txn::Row& stored, const Value* before, Value* after);
   [[noreturn]] void fail_to_route(EvalContext& context);
@@ -63,6 +71,7 @@ class TargetWriters {
   std::optional<std::vector<bool>> assigned_;
   boost::unordered_flat_map<Oid, std::unique_ptr<Leaf>> leaves_;
   std::vector<Leaf*> used_;
+  std::int64_t least_held_ = 0;  // By the session, since the leaves' buffers were last written out.
   Bytes key_;
   Arena key_arena_{execution_.memory()};
   Arena moved_row_{execution_.memory()};

@@ -135,12 +135,32 @@ std::optional<std::vector<CompositeField>> known_fields(const Expr& row, Environ
   return fields;
 }
 
+namespace {
+
+// The fields share their operand, but every later walk meets it once for each. Nesting multiplies that.
+void admit_repeats(const Expr& operand, std::size_t fields, Environment& environment) {
+  constexpr std::size_t kMaxTerms = 1'000'000;
+  std::size_t terms = 0;
+  if (any_node(operand, [&](const Expr& /*node*/) { return (terms += fields) > kMaxTerms; })) {
+    throw SqlError(sqlstate::kStatementTooComplex, "the fields of this row have more than {} terms together",
+                   kMaxTerms)
+        .at(operand.location);
+  }
+  environment.grow_plan(static_cast<std::ptrdiff_t>(terms * sizeof(ExprPtr)));  // Bounds a statement's sum.
+}
+
+}  // namespace
+
 RowFields expand_fields(const ExprPtr& row, Environment& environment) {
   RowFields all;
   // A built-in function that gives a record has a call for each field.
   for (const ExprPtr& field : fields_of(*row)) all.fields.emplace_back(function_name(*field), field);
-  if (!all.fields.empty()) return all;
+  if (!all.fields.empty()) {
+    admit_repeats(*row, all.fields.size(), environment);
+    return all;
+  }
   const std::vector<CompositeField> fields = require_fields(*row, environment);
+  admit_repeats(*row, fields.size(), environment);
   for (const CompositeField& field : fields) {
     environment.grow_plan(2 * sizeof(Expr));
     all.fields.emplace_back(field.name, select_field(row, field, all.fields.size(), fields.size()));

@@ -66,6 +66,7 @@ template <class Body>
 auto Connection::guarded(Body body) -> Outcome<decltype(body())> {
   error_text_ = {};
   if (std::exchange(paused_, false)) cancelled_ = false;
+  runtime_.regain_catalog();
   try {
     if constexpr (std::is_void_v<decltype(body())>) {
       body();
@@ -614,6 +615,9 @@ void Connection::finish(Portal& portal, std::uint64_t rows) {
 
 Outcome<> Connection::release_output() {
   told_.reset();  // The client may now be silent for long, and a snapshot holds clean-up back.
+  // A stream of changes is at work outside any transaction.
+  if (paused_ && block_.state() == TransactionBlock::State::kNone && !replicates_)
+    runtime_.let_go_of_catalogs();
   Outcome<> released = gate_.release();
   // The client is about to hear what is in doubt. A statement that is running must not add to that.
   if (!released) {

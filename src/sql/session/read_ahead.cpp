@@ -15,6 +15,7 @@ void ReadAhead::anticipate(std::string_view statement, std::span<const BoundPara
   const std::vector<TypeId>& types = prepared->parameters.types;
   const std::shared_ptr<const KnownKeys> known = prepared->known_keys();
   if (!known || parameters.size() != types.size() || (alone && known->keys.size() == 1)) return;
+  runtime_.regain_catalog();
   arena_.reset();
   values_.resize(std::max(types.size(), values_.size()));
   for (const std::uint32_t at : known->parameters) {

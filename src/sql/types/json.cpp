@@ -44,7 +44,8 @@ void put_in_order(std::vector<Member>& members, std::string& out) {
 // Each step writes the normal form to `out`, or only checks the syntax when `out` is null.
 class JsonParser {
  public:
-  explicit JsonParser(std::string_view text) : rest_(text) {}
+  explicit JsonParser(std::string_view text, std::function<void()> check_interrupts = {})
+      : rest_(text), check_interrupts_(std::move(check_interrupts)) {}
 
   void document(std::string* out) {
     value(0, out);
@@ -67,6 +68,13 @@ class JsonParser {
     invalid(fmt::format("Expected {}, but found \"{}\".", what, first_characters(rest_, 20)));
   }
 
+  void count_work(std::size_t bytes) {
+    unchecked_work_ += bytes;
+    if (unchecked_work_ < 64 * kKiB || !check_interrupts_) return;
+    unchecked_work_ = 0;
+    check_interrupts_();
+  }
+
   void skip_spaces() {
     while (!rest_.empty() && (rest_[0] == ' ' || rest_[0] == '\n' || rest_[0] == '\t' || rest_[0] == '\r'))
       rest_.remove_prefix(1);
@@ -86,6 +94,8 @@ class JsonParser {
       throw SqlError(sqlstate::kStatementTooComplex, "JSON is nested more than {} levels deep",
                      kMaxJsonDepth);
     }
+    constexpr std::size_t kWorkOfValue = 64;  // Like copying so many bytes.
+    count_work(kWorkOfValue);
     if (take("{")) return object(depth, out);
     if (take_here("[")) return array(depth, out);
     if (take_here("\"")) {
@@ -138,6 +148,7 @@ class JsonParser {
       members.push_back({std::move(key), start, out->size()});
     }
     if (out == nullptr) return;
+    if (!members.empty()) count_work(out->size() - members[0].start);
     put_in_order(members, *out);
     *out += '}';
   }
@@ -212,6 +223,8 @@ class JsonParser {
   }
 
   std::string_view rest_;
+  std::function<void()> check_interrupts_;
+  std::size_t unchecked_work_ = 0;
   std::size_t number_bytes_ = 0;
 };
 
@@ -246,9 +259,9 @@ void check_json_depth(std::string_view built) {
     check_json(built);
 }
 
-std::string normalize_jsonb(std::string_view text) {
+std::string normalize_jsonb(std::string_view text, const std::function<void()>& check_interrupts) {
   std::string normal;
-  JsonParser(text).document(&normal);
+  JsonParser(text, check_interrupts).document(&normal);
   check_value_size(normal.size());
   return normal;
 }

@@ -24,7 +24,8 @@ std::string with_iso_time(TypeId type, std::string text) {
 
 Json document_of(const Call& call, std::size_t argument) {
   const Json json = call.text(argument);
-  if (call.type_of(argument) == kJson && json.contains("\\u")) (void)normalize_jsonb(json);
+  if (call.type_of(argument) == kJson && json.contains("\\u"))
+    (void)normalize_jsonb(json, [&] { call.environment().check_interrupts(); });
   return trim_spaces(json);
 }
 
@@ -130,7 +131,8 @@ std::string& JsonBuilder::next(Json key) {
 Value JsonBuilder::to_value(const Call& call) { return json_result(call, close()); }
 
 Value json_result(const Call& call, Json text) {
-  if (call.result_type() != kJson) return call.keep(normalize_jsonb(text));
+  if (call.result_type() != kJson)
+    return call.keep(normalize_jsonb(text, [&] { call.environment().check_interrupts(); }));
   check_json_depth(text);
   return call.keep(text);
 }

@@ -63,7 +63,9 @@ Value convert(const Call& call, Json json, Type type, Value base = {}) {
   if (json_kind(json) == JsonKind::kNull) return {};
   if (type.id == kJson || type.id == kJsonb) {
     const bool is_string = json_kind(json) == JsonKind::kString;  // Its escapes are written anew.
-    return type.id == kJsonb || is_string ? call.keep(normalize_jsonb(json)) : Value::bytes(json);
+    return type.id == kJsonb || is_string
+               ? call.keep(normalize_jsonb(json, [&] { call.environment().check_interrupts(); }))
+               : Value::bytes(json);
   }
   if (is_composite(type.id) && json_kind(json) != JsonKind::kString)
     return populate(call, json, type.id, base);

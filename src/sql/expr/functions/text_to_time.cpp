@@ -30,8 +30,9 @@ class TimeReader {
  public:
   TimeReader(std::string_view text, const TimeZone& zone) : rest_(text), zone_(zone) {}
 
-  Given read(std::span<const TimePart> parts) {
+  Given read(std::span<const TimePart> parts, Overseer& overseer) {
     for (std::size_t i = 0; i < parts.size() && !rest_.empty(); ++i) {
+      if (rest_.size() > kKiB) overseer.check_interrupts();
       const TimePart& part = parts[i];
       if (!exact_ && part.field != kExact && (part.is_field() || i == 0)) skip_spaces();
       if (!part.is_field()) {
@@ -330,8 +331,9 @@ std::int64_t time_of_day(Given& given, std::string_view text) {
 Value read_time(const Call& call) {
   constexpr std::int64_t kMostZoneHours = 15;
   const TimeZone& zone = call.environment().time_zone;
-  Given given = with_pattern<TimePattern>(
-      call, [&](const TimePattern& pattern) { return TimeReader(call.text(0), zone).read(pattern.parts); });
+  Given given = with_pattern<TimePattern>(call, [&](const TimePattern& pattern) {
+    return TimeReader(call.text(0), zone).read(pattern.parts, call.environment());
+  });
   settle_hour(given);
   const std::int64_t date = checked_date(date_of(given, call.text(0)));
   const std::int64_t time = time_of_day(given, call.text(0));
