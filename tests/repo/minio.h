@@ -12,6 +12,7 @@
 #include "log/fixture.h"
 #include "repo/store/s3_client.h"
 #include "repo/store/store.h"
+#include "runtime/curl.h"
 #include "runtime/net.h"
 
 namespace tideline::repo {
@@ -78,8 +79,18 @@ class Minio {
     const auto store = must(Store::open(options));
     CHECK(eventually([&] {
       if (pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) == pid_) pid_ = 0;
-      return pid_ == 0 || store->list("", {}).has_value();
+      return pid_ == 0 || (store->list("", {}).has_value() && is_healthy());
     }));
+  }
+
+  // It answers requests before it has loaded the settings of its buckets.
+  [[nodiscard]] bool is_healthy() const {
+    Curl curl;
+    curl.set(CURLOPT_URL, ("https://" + address_ + "/minio/health/cluster").c_str());
+    curl.set(CURLOPT_CAINFO, (dir_.path() / "authority").c_str());
+    curl.set(CURLOPT_NOBODY, 1L);
+    curl.set(CURLOPT_FAILONERROR, 1L);
+    return curl.perform({}, {}) == CURLE_OK;
   }
 
   ~Minio() {
