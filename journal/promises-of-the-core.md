@@ -52,7 +52,7 @@ An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" i
 | A restorable range rests on an earlier look | [Fixed](bugs/archive-tier-passed-for-restorable.md) for archive tiers. The look's age is shown, and no look can have none |
 | Log lines are dropped; a caller names itself | Not checked |
 | Deleted rows stay in backups longer | Not checked |
-| Memory outside the settings | Open: `test_a_standby_stays_within_its_memory`, `test_open_budgets.py` |
+| Memory outside the settings | Open: `test_a_standby_stays_within_its_memory`, `test_open_transactions_stay_within_query_memory` |
 | Peak is missed in a backup, and on one disk | The first has [a cause and a fix](archive-beside-runs.md), the second [a likely cause](slow-spells.md). Neither was measured on 0.6.0 |
 
 ## Contradictions
