@@ -1,5 +1,7 @@
 #include "cli/other_repository.h"
 
+#include <ranges>
+
 #include "cli/output.h"
 #include "cli/restore.h"
 #include "node/common/time_limit.h"
@@ -32,6 +34,19 @@ Result<ArchivedLog> log_in_other(const Config& other, const std::string& own_url
   return log_in(*repository, limit.token());
 }
 
+// What that log shows of a timeline that was asked for. Empty if it is no part of its history.
+ArchivedLog part_for(const repo::TimelineChoice& choice, const ArchivedLog& log) {
+  if (choice.number == 0) return log;
+  Lsn end = log.end;
+  for (const auto& [timeline, start] : std::views::reverse(log.history.entries())) {
+    const std::uint32_t id_prefix = repo::id_prefix_of(timeline);
+    if (timeline.number == choice.number && choice.id_prefix.value_or(id_prefix) == id_prefix)
+      return {repo::history_of(timeline, log.history), end};
+    end = std::min(end, start);
+  }
+  return {};
+}
+
 // Each has its own archiver, so under load either may be a chunk behind.
 Result<> await_log(repo::Repository& repository, Lsn end, Duration patience) {
   const Instant deadline = now() + patience;
@@ -54,9 +69,8 @@ Result<> claim_second(const Config& config, const std::string& shard_id, const H
 
 Result<repo::RestorePlan> plan_beside(const Config& other, repo::Repository& repository,
                                       const repo::RestoreTarget& target, repo::Planning planning) {
-  const Result<ArchivedLog> read =
-      target.timeline.number == 0 ? log_in_other(other, repository.url()) : ArchivedLog();
-  const ArchivedLog theirs = read.value_or(ArchivedLog());
+  const Result<ArchivedLog> read = log_in_other(other, repository.url());
+  const ArchivedLog theirs = part_for(target.timeline, read.value_or(ArchivedLog()));
   const bool to_end = !target.lsn && !target.time && !target.name && !target.before_commit;
   if (to_end && theirs.end != Lsn())
     TRY(await_log(repository, theirs.end, upkeep_interval(other) + kLongestUpload));

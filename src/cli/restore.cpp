@@ -129,8 +129,7 @@ Result<repo::RestorePlan> make_plan(const RestoreFlags& flags, const Config& con
                                     repo::Repository& repository) {
   const repo::RestoreTarget target = TRY(flags.target.target());
   const repo::Planning planning = flags.dry_run ? repo::Planning::kQuick : planning_for(flags.demand);
-  if (flags.repo.second)
-    return plan_beside(TRY(flags.repo.shard.load_for_repo("")), repository, target, planning);
+  if (flags.repo.second) return plan_beside(TRY(flags.repo.load_for_first()), repository, target, planning);
   if (flags.repo.url.empty() && !config.second_repo.empty())
     return plan_beside(config.for_second(), repository, target, planning);
   return repo::plan_restore(repository, target, {}, planning);
@@ -284,12 +283,16 @@ void RepoChoice::add_options(Command& command) {
       .shard(shard);
 }
 
-Result<Config> RepoChoice::load() const {
+Result<Config> RepoChoice::load_for_first() const {
   ShardChoice choice = shard;
   if (second && !url.empty()) return fail(ErrorCode::kInvalid, "give only one of --repo and --second");
   if (!key_file.empty())
     choice.settings.push_back((second ? "second_repo_key_file=" : "repo_key_file=") + key_file);
-  const Config config = TRY(choice.load_for_repo(url));
+  return choice.load_for_repo(url);
+}
+
+Result<Config> RepoChoice::load() const {
+  const Config config = TRY(load_for_first());
   return second ? second_of(config) : config;
 }
 

@@ -42,6 +42,8 @@ struct RepoChoice {
 
   void add_options(Command& command);
   [[nodiscard]] Result<Config> load() const;
+  // The same settings, but with the first repository as `repo` even with --second.
+  [[nodiscard]] Result<Config> load_for_first() const;
   // Fails if a node knows the repository to have got further than this place.
   [[nodiscard]] Result<> require_no_old_copy(repo::Repository& repository) const;
   // For a command that changes the repository without a node: has the nodes log it.

@@ -11,6 +11,7 @@ from test_second_repository import (
     complete,
     pay,
     second_of,
+    secret,
     write_until_present_log_is_deleted,
 )
 from test_second_repository_mishaps import restart_with
@@ -67,7 +68,15 @@ def test_a_restore_does_not_end_where_the_other_repository_goes_on(new_shard, fo
     shard.kill("n1")
     (folder / "away").rename(shard.dir / "repo")
     assert "has the log up to" in shard.refusal("restore", "--dry-run")
+    assert "has the log up to" in shard.refusal("restore", "--dry-run", "--timeline", 1)
     assert position(shard.json("restore", "--second", "--dry-run")["target_lsn"]) >= goal
+
+
+def test_a_restore_from_the_second_needs_only_the_key_that_it_is_given(new_shard, folder):
+    key = secret(folder, "key")
+    shard = with_second(new_shard, folder, f"second_repo_key_file={key}")
+    shard.down()
+    shard.run("restore", "--second", "--key-file", key.rename(folder / "spare"), "--into", folder / "data")
 
 
 @pytest.mark.parametrize("second_is_away", [False, True])
