@@ -21,6 +21,26 @@ class Tiering(s3_stand_in.Handler):
         self.end_headers()
 
 
+class Expiring(Tiering):
+    """Each object is gone by the time that its tier is asked for."""
+
+    def do_HEAD(self):
+        self.server.requests["HEAD"] += 1
+        self.send_response(404)
+        self.end_headers()
+
+
+def test_an_object_that_goes_during_a_listing_does_not_fail_it(new_shard, folder):
+    with s3_stand_in.StandIn() as bucket:
+        shard = shard_on(bucket, new_shard, folder)
+        shard.sql("CREATE TABLE receipts AS SELECT gen_random_bytes(1000) FROM generate_series(1, 500)")
+        backup = shard.json("backup", "create")["id"]
+        shard.run("cluster", "stop", "n1")
+        bucket.RequestHandlerClass = Expiring
+        assert backup in shard.run("restore", "--dry-run").stdout
+        assert bucket.requests["HEAD"] > 0
+
+
 def test_a_backup_in_an_archive_tier_does_not_pass_for_restorable(new_shard, folder):
     with s3_stand_in.StandIn() as bucket:
         bucket.RequestHandlerClass, bucket.has_archived = Tiering, False

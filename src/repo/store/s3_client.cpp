@@ -57,7 +57,9 @@ Result<> judge(long status, const S3Request& request, ByteView reply) {
   const std::string said = fmt::format("HTTP {} {} {}", status, name, error.child_value("Message"));
   if ((status == 412 && error) || name == "PreconditionFailed") return fail(ErrorCode::kExists, "{}", said);
   if (name == "NoSuchKey" && request.key.empty()) return not_from_s3(status);
-  if (name == "NoSuchKey") return fail(ErrorCode::kNotFound, "{}", said);
+  // The answer to HEAD has no body to name its error.
+  if (name == "NoSuchKey" || (status == 404 && std::string_view(request.method) == "HEAD"))
+    return fail(ErrorCode::kNotFound, "{}", said);
   // Like damage, it spoils this object alone.
   if (name == "InvalidObjectState") return fail(ErrorCode::kCorrupt, "{}: it {}", said, kInColdStorage);
   if (name == "InvalidRange") return fail(ErrorCode::kTooLarge, "{}", said);

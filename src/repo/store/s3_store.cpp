@@ -268,7 +268,9 @@ class S3Store final : public Store {
                             const std::stop_token& stop) {
     for (const std::string& name : std::set{*names.begin(), *names.rbegin()}) {
       Blob reply;
-      if (TRY(client_->send({"HEAD", prefix + name}, reply, stop)).in_archive_tier) return true;
+      const Result<S3Answer> answer = client_->send({"HEAD", prefix + name}, reply, stop);
+      if (!answer && answer.error().code != ErrorCode::kNotFound) return fail(answer.error());
+      if (answer && answer->in_archive_tier) return true;
     }
     return false;
   }
