@@ -8,7 +8,7 @@
 
 **Fix.** A copy of disks has no memory. Each node keeps a word in its machine's memory, and takes it from any member that has it. A primary that finds it nowhere places a pin before its first pulse. That pin holds the backups and the log of all earlier timelines, in both repositories, until an operator releases it. Later backups and log expire as usual, so the repository does not grow without end.
 
-Stopping all expiry until `backup claim` was weighed again, and would fill the repository after each power cut. Pinning after every restart of all processes would add nothing, since a copy has to boot.
+Stopping all expiry until `backup claim` was weighed again, and would fill the repository after each power cut. Pinning after every restart of all processes would add nothing for a copy of disks, which has to boot. [A copy with memory](copy-with-memory-expires-backups.md) gets no pin.
 
 **Test.** `test_booted_shard.py` and `TwoRepositories.BothSpareAPossibleOriginalAndExpireTheRest`.
 

@@ -8,6 +8,6 @@
 
 **Why it stays.** Take two runs. In one, 0.5.0 removes the mark. In the other, the repository loses it. 0.5.0 writes nothing else and tells no node, so the two are equal to every later reader. Either both release the backup or neither does, and keeping too much is the smaller harm.
 
-0.5.0 could be made to refuse by leaving out the mark that it knows. Its expiry would then delete the backup.
+0.5.0 could be made to refuse by leaving out the mark that it knows. Its expiry would then delete the backup, unless it were shut out as that of 0.4.0 is, by pulses that it cannot read. That could begin only once an upgrade is finished, and was not tried.
 
 **Test.** `test_the_last_release_releases_a_kept_backup_or_refuses`, which is expected to fail.
