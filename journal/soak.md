@@ -14,6 +14,20 @@ Both levelled off, no node was killed, and no write was refused for room. There 
 
 **The script still said `FAILED`.** One `backup create` began within a switchover, and was refused because the shard had no primary. That refusal is right, so the script now repeats such a command, and counts it.
 
+## A second run
+
+It had the same program and load. **It failed the check that memory levels off,** which lets the last five minutes exceed the first half by 15%.
+
+| The most, in MiB, in the five minutes up to | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|--:|--:|--:|--:|--:|--:|
+| Memory of n1 | 358 | 351 | 359 | 381 | 389 | 410 |
+| Of n2 | 363 | 350 | 359 | 414 | 393 | 421 |
+| Of n3 | 287 | 290 | 292 | 306 | 309 | 366 |
+| Any disk | 254 | 262 | 262 | 254 | 254 | 250 |
+
+All other checks passed, and no node was killed. The highest peak is near the first run's 414, so this may be the chance overlap of backups and merges.
+But all three nodes rose, and the cause was not traced. A longer run must tell.
+
 ## The bound
 
 The manual's 1 GiB for buffers rests on this run, and on two that wrote small changes flat out, with 80 MiB of cache and `log_buffer`:
