@@ -38,26 +38,39 @@ def behind_the_standbys_backs(shard):
             shard.signal(name, signal.SIGCONT)
 
 
+def remove_the_standbys(shard):
+    """One that is alone in the sync set can only go last, and that may be either."""
+    left = list(STANDBYS)
+
+    def are_removed():
+        left[:] = [
+            name
+            for name in left
+            if shard.run("node", "remove", name, "--accept-one-copy", check=False).returncode
+        ]
+        return not left
+
+    eventually("both are removed", are_removed)
+
+
 @pytest.mark.parametrize("repository", ["there", "away"])
 def test_standbys_that_never_heard_of_their_removal_do_not_elect(new_shard, repository):
     shard = new_shard().up(settings=["failover_timeout=4s"])
     primary = shard.conninfo("n1")
     remote = harness.Shard("--config", shard.dir / "n1.toml")  # So that a removal stops no process.
     with behind_the_standbys_backs(shard):
-        for name in STANDBYS:
-            words = ("node", "remove", name, "--accept-one-copy")
-            eventually("it is removed", lambda words=words: remote.run(*words, check=False).returncode == 0)
+        remove_the_standbys(remote)
         harness.sql(primary, PAY)
         if repository == "away":
             (shard.dir / "repo").rename(shard.dir / "unmounted")
     doubt = re.compile("newer shard record|gone back in time|went back")
 
     def doubts():
-        refusal = shard.refusal("failover", "--to", "n2")
-        print(refusal)  # Shown if the test fails.
-        return doubt.search(refusal)
+        refusals = [shard.refusal("failover", "--to", name) for name in STANDBYS]  # Either may have more log.
+        print(refusals)  # Shown if the test fails.
+        return any(map(doubt.search, refusals))
 
-    eventually("n2 doubts etcd", doubts)
+    eventually("a standby doubts etcd", doubts)
     assert not shard.status()["primary"]
 
 
@@ -70,8 +83,7 @@ def test_a_removal_that_no_standby_hears_of_needs_the_repository(steady_shard):
     removal = ("node", "remove", "--accept-one-copy")
     eventually("a refusal", lambda: "to witness the change" in shard.refusal(*removal, "n2"))
     (shard.dir / "unmounted").rename(shard.dir / "repo")
-    for name in STANDBYS:
-        eventually("it is removed", lambda name=name: shard.run(*removal, name, check=False).returncode == 0)
+    remove_the_standbys(shard)
     shard.await_state("n1", "primary")
     shard.sql(PAY)
 

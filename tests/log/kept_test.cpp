@@ -79,6 +79,8 @@ struct MovedAway : testing::Test, RecordOwner {
     must(node.control->update([&](ControlState& state) { state.redo = end; }));
     CHECK(eventually([&] { return kept().files().ending_at(needed.back())->kept; }));
   }
+  // The collector runs for as long as the node, and so must not ask this while it is destroyed.
+  void TearDown() override { kept().set_owner(&silent); }
 
   Result<> list_needed(const Visit& visit, const std::stop_token& /*stop*/) override {
     visit(needed);
