@@ -84,6 +84,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Bulk writes](sql-bulk-writes.md) | To write many rows in batches |
 | [Foreign keys](foreign-keys.md) | Shared row locks in memory, which log nothing |
 | [Schema changes](online-ddl.md) | How to build an index while writes go on |
+| [Old indexes in doubt](old-indexes-in-doubt.md) | What an upgrade does with indexes whose results it corrects |
 | [Nested statements](nested-statements.md) | A frame for each statement, and listeners to changed rows |
 | [Functions](functions.md) | PL/pgSQL's parser, rows as values, and functions in indexes |
 | [Triggers](triggers.md) | One path for all writes, and one queue with the foreign keys |
@@ -150,6 +151,10 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Taking the features out](taking-the-features-out.md) | What 0.6.0 kept of the work after 0.5.0, and which entries describe code that is out |
 | [Changed tests](changed-tests-0.6.0.md) | Whether each test that changed for 0.6.0 is as strict as before |
 | [Checks of 0.6.0](checks-0.6.0.md) | The scripts of the known bugs, and the tests that failed on the way |
+| The promises of [the core](promises-of-the-core.md), [SQL](promises-of-sql.md) and [backups](promises-of-backups.md) | Where the manual promised too little or contradicted itself, and each outcome |
+| Faults admitted [in fixes](admitted-in-fixes.md) and [in the journal](admitted-in-the-journal.md) | What became of each |
+| [Loosened checks](loosened-checks.md) | A verdict on each, and the defences that still have no test |
+| [The soak](soak.md) | A node's memory over a long run |
 | [The checks of 0.5.0](checks-0.5.0.md) | Its fault runs, and each failed one |
 | [The rigs on 0.5.0](rigs-0.5.0.md) | Every run beside 0.4.0, and each target |
 | [Trials of the stream](stream-trials.md) | Three consumers through 100 faults |

@@ -2,67 +2,108 @@
 
 Each entry says who found it, how it showed, its cause, the fix, its test and its cost. The [known issues](../../docs/known-issues.md) are those still open.
 
+- [The backlog of an attached table must fit its later bounds](a-backlog-must-fit-later-bounds.md)
+- [A subscription skipped a backlog under an old name](a-backlog-under-an-old-name-was-skipped.md)
 - [The clock of a backup's node decided a restore to a time](a-backups-clock-decided-a-restore.md)
 - [A barred node held payments back](a-barred-node-held-payments-back.md)
+- [A barred node was removed with the only other copy](a-barred-node-left-with-the-second-copy.md)
 - [A row that a batch handed back had another partition's `tableoid`](a-batch-gave-a-row-another-tableoid.md)
 - [A check kept the old default of an argument](a-check-kept-an-old-default-argument.md)
 - [`pause` or `node bar` made an old record look current](a-command-made-an-old-record-current.md)
+- [A commit without a time passed for a forked log](a-commit-without-a-time-passed-for-a-fork.md)
 - [A copy of a shard could take over the second repository](a-copy-took-the-second.md)
 - [A count that went into an old copy made it the repository](a-count-went-into-an-old-copy.md)
 - [A crash left no trace in the log](a-crash-left-no-trace.md)
 - [A default partition took a newer sibling's row](a-default-partition-took-a-siblings-row.md)
 - [A deferred key was checked in the turn of its row's first write](a-deferred-key-was-checked-too-early.md)
+- [A deferred replica trigger stopped a truncation](a-deferred-replica-trigger-stopped-a-truncation.md)
 - [A `DO` ended the transaction of a procedure in SQL](a-do-ended-a-procedure-in-sql.md)
+- [A failed rollback left a primary that could not write to etcd without clients](a-failed-rollback-stranded-the-primary.md)
+- [A far standby added up to 32 seconds to a failover](a-far-standby-slowed-a-failover.md)
 - [A finished call to a folder counted as abandoned](a-finished-call-counted-as-abandoned.md)
 - [A first copy hung the PostgreSQL that it moved from](a-first-copy-hung-its-publisher.md)
 - [A first copy needed the right to every column](a-first-copy-needed-every-column.md)
+- [A first copy took a third connection for replication](a-first-copy-took-a-third-sender.md)
+- [A first standby served while writes were saved on one disk](a-first-standby-served-beside-one-disk.md)
 - [A fresh copy of the repository passed for it](a-fresh-copy-of-the-repository.md)
 - [A node with a full disk freed its log, and then took an old copy of the repository](a-full-disk-forgot-the-count.md)
+- [A full etcd kept a restarted standby from serving](a-full-etcd-kept-a-standby-from-serving.md)
 - [A generated column was filled from the previous row](a-generated-column-read-the-previous-row.md)
+- [A procedure that had committed got an error that invites a retry](a-half-committed-call-invited-a-retry.md)
 - [`WHEN OTHERS` caught the engine's own refusal](a-handler-caught-the-engines-refusal.md)
 - [A helper of a backup sometimes got no share](a-helper-without-a-share.md)
+- [A huge commit's triggers stopped a subscription](a-huge-commits-triggers-stopped-a-subscription.md)
 - [A kept backup of an abandoned history still failed verification](a-kept-backup-still-failed-verification.md)
 - [A change without a key took a row that differed in trailing spaces](a-keyless-change-ignored-trailing-spaces.md)
 - [A foreign key's action on partitions deleted children, or gave them to another parent](a-keys-action-went-wrong-on-partitions.md)
 - [A publisher's lagging standby hid a slot that had moved on](a-lagging-standby-hid-a-moved-slot.md)
+- [A primary that had lost everything else could not go on](a-last-primary-could-not-give-up-its-witnesses.md)
 - [A late acknowledgement revived a deposed primary](a-late-answer-revived-a-primary.md)
 - [A region that was left out acknowledged writes](a-left-out-region-took-writes.md)
+- [An accepted loss or a restore forgot younger slots](a-loss-or-a-restore-forgot-younger-slots.md)
+- [A lost answer stops PostgreSQL's first copy](a-lost-answer-stops-postgresqls-first-copy.md)
 - [A mistyped `backup verify --to-name` condemned all incrementals](a-mistyped-verification.md)
 - [A restore point in lost log made its name mean an earlier one](a-name-in-lost-log.md)
+- [A new monitor token stopped payments behind HAProxy](a-new-monitor-token-stopped-payments.md)
 - [A new node let the others delete log that only a stale copy had](a-new-node-skipped-unseen-log.md)
 - [A new primary dropped a live session's temporary table](a-new-primary-dropped-a-live-temporary-table.md)
+- [A new publication shut every client out of the nodes of 0.5.0](a-new-publication-shut-old-nodes.md)
 - [A new role could see and stop the sessions of a dropped namesake](a-new-role-reached-its-namesakes-sessions.md)
 - [A partition lost its own `NOT NULL`](a-partition-lost-its-own-not-null.md)
+- [A partition's key was matched as a whole row](a-partitions-key-was-matched-as-a-whole-row.md)
+- [A subscription did not notice a publisher that went back on its timeline](a-publisher-went-back-on-its-timeline.md)
 - [A subscriber kept commits that its publisher had lost](a-publishers-failover-went-unnoticed.md)
 - [After recover-etcd, the election waited for a repository that was declared lost](a-recovered-etcd-waited-for-a-lost-second.md)
+- [A refused certificate still cut etcd off](a-refused-certificate-cut-etcd-off.md)
 - [The removal that status advised let an election pass over saved writes](a-removal-ended-an-elections-doubt.md)
 - [A replaced table got no more changes](a-replaced-table-left-its-subscription.md)
 - [A replaced trigger stayed disabled in partitions](a-replaced-trigger-stayed-off-in-partitions.md)
+- [A replacement's member of etcd was never noted](a-replacements-etcd-was-never-noted.md)
 - [`restore-point` succeeded for a point that only a stale copy had](a-restore-point-in-a-stale-copy.md)
+- [A standby that began as a restore brought dropped slots back](a-restored-standby-brought-slots-back.md)
+- [A resync began on a disk that was full of replayed log](a-resync-began-on-a-disk-full-of-log.md)
+- [A resync copied its pages from another wrong standby](a-resync-copied-from-another-wrong-standby.md)
 - [A resync kept a segment with a damaged header](a-resync-kept-a-damaged-header.md)
 - [A role without rights could write, and finish an upgrade](a-role-without-rights-could-write.md)
 - [A rollback to before a subscription's first start hid a gap](a-rollback-before-a-subscriptions-first-start.md)
+- [After a rollback, writes waited for another node's resync](a-rollback-waited-for-a-whole-resync.md)
+- [After a second rollback, the given-up time was answered](a-second-rollback-left-the-past-readable.md)
+- [A slow clock hid the times that a rollback gave up](a-slow-clock-shortened-what-a-rollback-gave-up.md)
 - [A stale check of a deferred key superseded a later write's](a-stale-check-superseded-a-later-one.md)
+- [A stall hid part of a step of the clock](a-stall-hid-part-of-a-step-of-the-clock.md)
 - [A stall of the watcher passed for the silence of the watched](a-stall-passed-for-silence.md)
+- [A stalled archive hid a consumer's confirmations](a-stalled-archive-hid-confirmations.md)
+- [A standby without etcd missed a rollback that a newcomer led](a-standby-missed-a-newcomers-rollback.md)
+- [A standby without etcd blocked a second change of primary](a-standby-without-etcd-blocked-a-second-election.md)
+- [A standby without etcd showed payments that were undone across a failover](a-standby-without-etcd-missed-a-rollback-across-a-failover.md)
 - [A stored test of a composite for NULL became one of its fields](a-stored-null-test-changed-its-meaning.md)
 - [Any answer with status 200 counted as a stored object](a-strangers-200.md)
 - [A stuck subscription showed as streaming](a-stuck-subscription-showed-as-streaming.md)
 - [A subscription passed over commits that its publication did not cover](a-subscription-passed-over-a-missing-publication.md)
 - [A swapped repository left a span that nothing restored](a-swapped-repository-left-a-span.md)
 - [The owner of a subscribed table became a superuser](a-table-owner-became-superuser-through-a-subscription.md)
+- [A test of object lock failed once](a-test-of-object-lock-failed-once.md)
 - [A torture run lost its session while it made the ledger](a-torture-run-lost-its-session-in-its-set-up.md)
 - [A trigger changed the partitions that a cascade was writing](a-trigger-changed-partitions-during-a-cascade.md)
 - [A view's text called a later overload, or had a constant rounded](a-views-text-was-bound-anew.md)
 - [A time of day in a view killed the nodes of 0.4.0](a-views-time-of-day-killed-old-nodes.md)
+- [A rollback that had waited for its answer undid another](a-waiting-rollback-undid-another.md)
+- [A whole row passes for a partition's key](a-whole-row-passes-for-a-partitions-key.md)
+- [`node replace` broke a settings file with a wrapped list](a-wrapped-setting-was-cut-in-two.md)
 - [A repository misjudged abandoned histories that it held only in part](abandoned-histories-that-a-repository-lacks.md)
+- [After an accepted loss, sequences gave numbers again](accepted-loss-repeated-numbers.md)
 - [No election followed a loss that was accepted](accepted-loss-was-doubted.md)
 - [A node that was added later led without the second repository](added-node-lacked-the-second.md)
 - [`node add` of a member that was down dropped that one's own settings](adding-a-member-again-dropped-its-settings.md)
 - [At REPEATABLE READ, pg_advisory_unlock answered without a proof](advisory-unlock-had-no-proof.md)
+- [The states of a user's aggregate had no budget](an-aggregates-states-had-no-budget.md)
 - [What an index's function gave could change](an-indexs-function-changed-under-it.md)
+- [An upgrade doubled the rows of an attached table](an-upgrade-doubled-an-attached-table.md)
 - [A verification of an abandoned history cleared a failure of the present one](another-history-cleared-a-failure.md)
 - [Answers that left without their proof](answers-without-proof.md)
 - [Any role could hold up every change of roles](any-role-held-up-role-changes.md)
+- [The archive's delay began anew after a restart](archive-delay-began-at-the-election.md)
+- [An archive tier of Intelligent-Tiering passed for restorable](archive-tier-passed-for-restorable.md)
 - [What an abandoned history had archived counted for the new one](archived-mark-outlived-its-history.md)
 - [A test's fault action ran on after the test had ended](armed-fault-outlived-by-its-action.md)
 - [An array was taken for a key to read ahead (already mended)](array-taken-for-a-key.md)
@@ -73,15 +114,21 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Two backups had one id, and could mix their pieces](backup-id-came-twice.md)
 - [A backup that was carried on after a rollback did not restore](backup-outlived-a-rollback.md)
 - [A backup trusted a deposed primary](backup-trusted-a-deposed-primary.md)
+- [The backups of a spoiled standby outlasted the changelog's steps](backups-of-a-spoiled-standby-stayed-wrong.md)
 - [A long archive interval or a slow clock failed a backup](backups-that-failed-needlessly.md)
+- [`WHEN OTHERS` missed errors that PostgreSQL catches](bad-input-passed-for-a-refusal.md)
 - [A large UPDATE drew twice from a sequence](batch-drew-twice.md)
 - [A batch of short statements ignored a cancel, and committed](batch-ignored-cancels.md)
+- [A binary row named a domain's base type](binary-row-named-a-base-type.md)
+- [Both control files could go back in time unnoticed](both-control-files-went-back.md)
 - [`discarded` named another table for a commit that it listed in brief](brief-list-named-another-table.md)
 - [A deposed primary took an answer from its buffer for proof that it still led](buffered-answer-mended-the-watch.md)
 - [Incrementals built on a backup whose damage was known](building-on-a-damaged-backup.md)
+- [Bulk updates outran clean-up](bulk-updates-outran-clean-up.md)
 - [A slow link carried the same log again and again](burst-on-a-slow-link.md)
 - [A scheduled backup began again when it was cancelled](cancelled-backup-began-again.md)
 - [One CREATE TABLE stalled every node](catalog-evaluated-expressions.md)
+- [A change of a table loaded the catalog for each partition](change-loaded-the-catalog-for-each-partition.md)
 - [Clean-up filled every disk](clean-up-filled-the-disk.md)
 - [A lost disk could not be cloned onto an equal one](clone-did-not-fit-an-equal-disk.md)
 - [An election waited for an operator, though no saved write was lost with the primary's disk](closed-primary-lost-its-disk.md)
@@ -92,15 +139,19 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A commit was sent again past its own position](commit-sent-past-its-position.md)
 - [A condition is evaluated on other rows than in PostgreSQL](conditions-on-other-rows.md)
 - [Confirmations went unheard behind a backlog](confirmations-unheard-behind-backlog.md)
+- [Consumers of changes had no budget](consumers-had-no-budget.md)
 - [A copied shard, expiry and a stepped clock (0.2.1)](copies-expiry-and-clocks.md)
 - [Three kinds of copy still passed for a restart of the original](copies-that-passed-for-a-restart.md)
 - [A stray copy of a single node elected itself](copy-of-a-single-node-led.md)
+- [A copy of a shard's whole disks expired the original's backups](copy-of-whole-disks-expired-backups.md)
 - [A copy that ran while the original was down took over the repository](copy-passed-for-a-stopped-original.md)
+- [A copy of machines with their memory expires the original's backups](copy-with-memory-expires-backups.md)
 - [A cursor on a standby failed when a migration dropped its enum](cursor-lost-its-enum.md)
 - [An interrupted expiry left old versions in a bucket for good](cut-expiry-left-old-versions.md)
 - [A cut listing of versions brought expired objects back](cut-listing-of-versions.md)
 - [A cut-off standby held its consumers](cut-off-standby-held-consumers.md)
 - [Damage that `compare` found stayed, and damaged patches were not found](damage-that-compare-found.md)
+- [Damage in the last flush passed for a torn write](damaged-last-flush-passed-for-torn.md)
 - [A damaged report let an older "passed" stand](damaged-report-was-skipped.md)
 - [A database name that was not UTF-8 got into tables](database-name-was-not-text.md)
 - [COPY did not warn of ambiguous dates once a SET DateStyle was undone](date-order-stayed-chosen.md)
@@ -108,6 +159,8 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [DDL that waited for its second lock stopped payments](ddl-waited-with-a-lock.md)
 - [A dead node's hold on the log passed to another](dead-nodes-hold-passed-on.md)
 - [The leader of a dead rollback claimed the repository](dead-rollback-claimed-the-repository.md)
+- [A parameter in a `DECLARE` was taken for a table](declaration-was-taken-for-a-table.md)
+- [A deferred check had an outdated `lock_timeout`](deferred-check-had-an-old-lock-timeout.md)
 - [A deleted key stayed in new backups](deleted-key-stayed-as-a-fence.md)
 - [A demoted superuser's waiting statement still ran](demoted-superuser-went-on.md)
 - [An expiry that S3 denied was not reported](denied-expiry-was-silent.md)
@@ -119,6 +172,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A domain's new check failed beside an unrelated drop](domain-met-an-unrelated-drop.md)
 - [A parameter that was declared as a domain was not rounded](domain-parameter-was-not-rounded.md)
 - [After ADD COLUMN, drivers failed every read until they reconnected](drivers-did-not-prepare-again.md)
+- [A snapshot that had outlived a tree got `42704`](dropped-tree-gave-42704.md)
 - [A rewind's dry run passed where the rewind failed](dry-run-of-a-rewind.md)
 - [Dumps with a domain over an enum, or with a sequence of another owner, did not load](dump-of-a-domain-over-an-enum.md)
 - [`pg_dump --create` omitted a grant](dump-omitted-database-grant.md)
@@ -134,6 +188,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An older disk took etcd back to an empty sync set, and writes were passed over](empty-sync-set-needed-no-notice.md)
 - [A standby whose certificate had ended stayed synchronous](ended-certificate-saved-writes.md)
 - [A statement that had long ended timed out at Sync](ended-statement-timed-out.md)
+- [Of two equal grouping keys, expressions read the wrong one](equal-outputs-in-grouping-sets.md)
 - [Nodes took etcd's members from settings that were out of date](etcd-host-missing-from-settings.md)
 - [An older disk lost archived writes where a machine of etcd was no member](etcd-host-that-was-no-member.md)
 - [One older disk lost a saved write, although most of etcd had run on](etcd-ran-on-but-was-outvoted.md)
@@ -141,6 +196,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [etcd went back within five seconds, and nobody noticed](etcd-went-back-within-five-seconds.md)
 - [The Java and Go examples destroyed money that an account paid to itself](examples-destroyed-money.md)
 - [The manual's examples hung on silent nodes](examples-hung-on-silent-nodes.md)
+- [The manual's examples paid an account that did not exist](examples-paid-nobody.md)
 - [EXCLUSIVE mode did not keep a key's check out](exclusive-mode-let-key-checks-pass.md)
 - [Expiry by hand removed monthly backups](expiry-by-hand-missed-settings.md)
 - [After a deep rollback, new log counted as expired](expiry-cut-had-no-timeline.md)
@@ -157,29 +213,38 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An election took far members for silent ones](far-members-passed-for-silent.md)
 - [A synchronous standby 230 ms away blocked every election](far-standby-blocked-elections.md)
 - [A saved payment was answered with 57P01](farewell-passed-for-a-refusal.md)
+- [`FETCH` could not be prepared before its cursor](fetch-could-not-be-prepared-first.md)
 - [A slot's first copy read the past](first-copy-read-the-past.md)
 - [A first copy waited for a paused publisher](first-copy-waited-for-paused-publisher.md)
 - [A first copy with triggers never ended](first-copy-with-triggers-never-ended.md)
+- [A killed expiry left the versions of its first removal](first-removal-left-its-versions.md)
 - [A forced failover read the wrong history of the archive, or too little of it](forced-failover-read-the-wrong-archive.md)
 - [A forced failover undid a rollback](forced-failover-undid-a-rollback.md)
 - [A former owner kept its rights](former-owner-kept-rights.md)
 - [A free page came back alive](free-pages.md)
+- [A start on a full disk dropped the digests of page versions](full-disk-dropped-the-version-digests.md)
 - [A nearly full disk refused to drop a table with a foreign key](full-disk-refused-drop-of-child.md)
 - [An enum with 100,000 labels could not rename one](full-enum-could-not-rename.md)
 - [A full log forgot confirmations](full-log-forgot-confirmations.md)
 - [A node with a full disk could not elect or rejoin, and was made primary](full-nodes-and-the-role.md)
 - [A shard that was full of data refused what would make room](full-of-data.md)
 - [A primary with a nearly full disk kept its role, and refused writes](full-primary-kept-its-role.md)
+- [A function in SQL ran past its caller's `LIMIT`](function-ran-past-its-limit.md)
+- [`GRANT TRIGGER` stored nothing](grant-of-trigger-stored-nothing.md)
 - [Grouping keys went unrecognised, so subtotals lost their labels or vanished](grouping-keys-went-unrecognised.md)
+- [While its first standby joined, a node led on an older folder on another machine](growing-shard-led-on-an-older-folder.md)
 - [A test left the growth of the page files to chance](growth-left-to-chance.md)
 - [A half-built index made a row impossible to correct](half-built-index-held-rows.md)
 - [Faults that an operator met in 0.2.1 (6eb3df9)](healthy-but-not.md)
 - [One older disk lost saved writes, because every node on a machine of etcd answered](heard-node-spoke-for-its-etcd.md)
 - [The history outgrew the control file](history-outgrew-the-control-file.md)
 - [The history window had holes under heavy writes](history-window-had-holes.md)
+- [A standby whose mount hung held a backup up for ten minutes](hung-helper-held-a-backup-up.md)
 - [A hung mount on one standby stopped backups and copies in silence](hung-mount-stopped-backups.md)
 - [An identity gave a value twice after a rolled-back `SET GENERATED`](identity-gave-a-value-twice.md)
 - [Idle plans each kept a whole catalog](idle-plans-kept-catalogs.md)
+- [Idle sessions kept a catalog each](idle-sessions-kept-a-catalog-each.md)
+- [Idle sessions kept their stacks](idle-sessions-kept-their-stacks.md)
 - [The idle timeout ended a session that had only prepared a statement](idle-timeout-after-prepare.md)
 - [Two more ways in which an incremental could lack pages](incrementals-that-passed-for-exact.md)
 - [An index's keys depended on the session that wrote them](index-followed-the-session.md)
@@ -187,23 +252,30 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [`init` froze credentials that were to be renewed](init-froze-renewed-credentials.md)
 - [`backup init` lost its guard in the restart that upgrades](init-guard-needed-a-note.md)
 - [An interrupted rewind became a resync](interrupted-rewind-became-resync.md)
+- [JDBC's `CallableStatement` failed](jdbc-calls-failed.md)
 - [JSON could be built deeper than it can be read, and then killed the node](json-was-built-past-its-depth.md)
 - [The log dropped the segments that a flush was waiting for](keeper-dropped-needed-segments.md)
 - [A kept file that was moved away, and put back](kept-file-moved-away.md)
 - [What a restore kept, and should not have](kept-pages.md)
+- [`FOR KEY SHARE` returned a row that its transaction had updated since](key-share-returned-an-own-update.md)
 - [Nodes deleted log that no repository could give back](known-gap-let-log-go.md)
 - [A renamed label kept its old name](label-kept-its-old-name.md)
 - [A lagging standby grew every node's pages, or failed its queries](lag-cost-pages-or-queries.md)
+- [A role that may write nothing cannot fill a large temporary table](large-temporary-table-is-refused.md)
+- [The command of 0.5.0 cannot release a backup that 0.6.0 has kept](last-release-cannot-release.md)
 - [A late mount, or a failed `stat`, deleted the log](late-mount-deleted-the-log.md)
 - [A late volume for `log/` or `pages/` hid saved writes](late-volume-for-log-or-pages.md)
 - [A later edit of a node's file did not win over `settings set`](later-edit-of-a-setting-lost.md)
 - [Leads on answers and rights](leads-on-answers.md)
 - [Leads on roles](leads-on-roles.md)
 - [A slot's lease vouched for another history](lease-vouched-for-another-history.md)
+- [A backup that 0.5.0 had expired was listed again](leftover-mark-listed-its-backup.md)
 - [A primary whose link dropped large packets kept its role](link-dropped-large-packets.md)
 - [What Linux, OpenSSL and the protocol really do](linux-and-the-protocol.md)
+- [A list of rows in `IN` was refused](list-of-rows-was-refused.md)
 - [Listening again lost notifications](listening-again-lost-notifications.md)
 - [A literal `AT TIME ZONE 'IST'` was hours off](literal-ignored-the-session.md)
+- [A load into many partitions ran out of memory](load-into-many-partitions-ran-out-of-memory.md)
 - [A long queue for a table woke all at once, and payments waited behind it](lock-queue-woke-all-at-once.md)
 - [A lock request that lets others pass could deadlock with them](lock-that-lets-pass-deadlocks.md)
 - [A locking read that had waited mixed old and new versions](locking-read-mixed-versions.md)
@@ -211,18 +283,28 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [FOR UPDATE of very many updated rows held up children of other rows](locks-after-updates-share-the-table.md)
 - [`tideline log` named the wrong table after a rollback](log-borrowed-todays-names.md)
 - [The log command claimed to have searched log that had expired](log-claimed-expired-log.md)
+- [`tideline log` forgot a table that was rewritten](log-forgot-a-rewritten-table.md)
 - [`tideline log --table` denied a change of the table's definition, and its former name](log-missed-ddl-and-former-names.md)
 - [The log command found no commit of a partitioned table](log-missed-partitions.md)
 - [A standby stored log and a manifest in a copy that the primary knew to be stale](log-went-into-a-stale-copy.md)
 - [A login that could not allocate the catalog ended the node](login-without-memory.md)
+- [`to_timestamp` and `to_jsonb` outlasted a timeout](long-conversions-outlasted-a-timeout.md)
 - [A long lpad held its worker](long-padding-held-its-worker.md)
+- [A forced failover passed over log that only the second repository had](longer-second-was-passed-over.md)
+- [A procedure's loop read ahead under a handler](loop-read-ahead-under-a-handler.md)
 - [One lost or older disk took the shard's own etcd back](lost-disk-took-etcd-back.md)
 - [A lost `history` object and a new primary stopped archiving for good](lost-history-stopped-archiving.md)
+- [A lost kept backup passed for a cold one](lost-kept-backup-passed-for-cold.md)
+- [A lost file of large values went unnoticed, and its resync filled the disk](lost-kept-files-went-unnoticed.md)
 - [A lost landmark made a name mean another point](lost-landmarks.md)
 - [A stale page passed for current](lost-notes-and-stale-pages.md)
 - [Two lost synchronous standbys could not be removed](lost-standbys-could-not-be-removed.md)
+- [`rewind` of a stopped node dropped the numbers of its lost log](manual-rewind-dropped-lost-numbers.md)
+- [A mark that root made was lost to the service](mark-belonged-to-root.md)
+- [A single node took no writes after a restart, if the disk of its mark was full](mark-needed-room-at-each-start.md)
 - [Losses and stops that 0.2.1 shipped with](members.md)
 - [Memory stayed after a change of role](memory-stayed-after-a-change-of-role.md)
+- [Mending the second repository made a false gap](mended-second-had-a-false-gap.md)
 - [After a rollback, one damaged page cost a resync](mending-became-resync-after-rollback.md)
 - [A damaged page was not mended with one other node](mending-needed-three-nodes.md)
 - [The merged column of a join gave false errors](merged-columns-gave-false-errors.md)
@@ -231,28 +313,42 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A kept backup that was moved to cold storage lost its log](moved-backup-lost-its-log.md)
 - [After a fence had moved often, `discarded` showed no values](moved-fences-hid-discarded-values.md)
 - [A node that got a new address never rejoined the shard's own etcd](moved-node-kept-its-etcd-data.md)
+- [Open: a single node that has moved waits, if etcd knows of no clean stop](moved-node-waits-without-its-stop.md)
 - [The scripts for moving in ended early, and exited with 0](moving-scripts-ended-early.md)
 - [A switchover's successor gave way 0.3 s after it took over](named-successor-gave-way-at-once.md)
+- [With `--timeline`, a restore still trusted a repository that was behind](named-timeline-hid-a-lagging-repository.md)
+- [A query of nested `ROW((c).*)` could not be stopped](nested-stars-could-not-be-stopped.md)
 - [A new primary doubted its own streams](new-primary-doubted-its-streams.md)
 - [A new resync carried on from an old one, and left damage](new-resync-resumed-an-old-one.md)
 - [A new second repository forgot a step of the clock](new-second-forgot-clock-steps.md)
+- [A partitioned parent's newer row gave `23503`](newer-row-of-a-partitioned-parent.md)
+- [The schedule stopped while the first repository was away](no-backup-while-the-first-was-away.md)
 - [A node without a zone passed for another zone](no-zone-passed-for-another.md)
 - [A node from before a rollback led without its resync](node-from-before-a-rollback-led.md)
+- [Nodes started although their new second repository had no key](node-started-beside-a-keyless-second.md)
 - [Bugs in roles and elections](node.md)
 - [Nodes from before a rollback held writes up](nodes-behind-a-rollback-held-writes-up.md)
 - [A named NOT NULL could not be dropped](not-null-names.md)
 - [A full btrfs disk ended the node as it stored notes of pages](notes-on-a-full-btrfs-disk.md)
+- [Notices held up elections that had no rival](notices-held-up-sound-elections.md)
 - [DEFAULT NULL was stored as a default](null-was-stored-as-a-default.md)
+- [A check and a view of 0.5.0 stopped working](old-checks-and-views-were-refused.md)
 - [An old snapshot's function or view ran with the rights of today's owner](old-code-ran-with-a-new-owners-rights.md)
 - [After an etcd with users had lost its data, `recover-etcd` timed out until the nodes restarted](old-etcd-token-blocked-recovery.md)
 - [The expiry of 0.4.0 removed a kept backup](old-expiry-took-kept-backups.md)
+- [The words of an old index did not show that its results had changed](old-index-hid-its-changed-meaning.md)
+- [What `EXECUTE` named in an old index could change](old-index-with-execute-was-unguarded.md)
+- [Corrected expressions left the indexes of 0.5.0 out of date](old-indexes-had-outdated-entries.md)
+- [A malformed bound from 0.5.0 stopped changes to its table](old-malformed-bound-stopped-ddl.md)
 - [A prepared payment waited for a table that it no longer named](old-plan-locked-a-renamed-table.md)
 - [0.3.0 opened a folder in which 0.4.0 had run](old-release-opened-a-newer-folder.md)
 - [An old snapshot drew from a sequence that had been replaced](old-snapshot-drew-from-a-replaced-sequence.md)
+- [An old snapshot had other partitions than its changes](old-snapshot-kept-other-partitions.md)
 - [At REPEATABLE READ, a statement kept the columns of its snapshot](old-snapshot-prepared-old-columns.md)
 - [At REPEATABLE READ, a query was prepared with the types of its snapshot for good](old-snapshot-prepared-old-types.md)
 - [An old snapshot used a domain's old default and constraints](old-snapshot-used-an-old-domain.md)
 - [An old snapshot wrote to a table that a swap of schemas had retired](old-snapshot-wrote-to-a-retired-table.md)
+- [One row made the upgrade give up a unique index](old-unique-index-was-given-up.md)
 - [`discarded` showed an older rewind's list](older-discarded-list-stood-in.md)
 - [An older disk passed over writes that the archive had missed, and a power cut waited for a dead machine](older-disk-left-no-witness.md)
 - [One backup in cold storage stopped every command](one-cold-backup-stopped-all.md)
@@ -263,9 +359,14 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An S3 credentials file could be open to all](open-credentials-file.md)
 - [Three limits of storage that stay open](open-limits-of-storage.md)
 - [Bugs found through the commands](operations.md)
+- [A consumer's `origin = none` was ignored](origin-none-was-ignored.md)
 - [A node that fills could not reach its origin](origin-was-out-of-reach.md)
+- [An outer join over a `NOT NULL` domain could not be stored](outer-join-over-a-domain-was-not-stored.md)
 - [An outvoted member of etcd answered with a record of its own](outvoted-member-of-etcd.md)
+- [A later overload took a polymorphic call in a dump](overload-took-a-polymorphic-call.md)
 - [An overtaken read of a sequence gave 42704](overtaken-sequence-read.md)
+- [DDL at `REPEATABLE READ` met the names of its snapshot](own-ddl-met-old-names.md)
+- [DDL at `REPEATABLE READ` missed a newer namesake](own-ddl-missed-a-newer-namesake.md)
 - [At REPEATABLE READ, DDL on a domain led to XX000](own-ddl-mixed-catalogs.md)
 - [One's own writes could not be awaited](own-writes-could-not-be-awaited.md)
 - [A value that was saved after a rollback could not be read on any node](pack-index-outlived-its-cut.md)
@@ -274,12 +375,18 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A page that was lost with all its notes was built on](page-lost-with-all-its-notes.md)
 - [Pages outgrew a paused standby's disk](pages-outgrew-a-standby.md)
 - [A statement that waited for a migration kept the old types](parse-took-no-locks.md)
+- [A call with a partition's row went to another overload](partitions-row-changed-its-overload.md)
+- [A partition's row was not of its parent's type](partitions-row-was-not-its-parents.md)
+- [Changes of partitions gave a false `55006`](partitions-were-falsely-in-use.md)
+- [Partitions with unlike keys stop a subscription](partitions-with-unlike-keys-stop-a-subscription.md)
 - [One passing answer of S3 failed a backup, or a whole turn](passing-s3-answers-failed-backups.md)
 - [After a rollback, the past was answered wrongly](past-ignored-a-rollback.md)
 - [The past missed a payment after a step of the clock](past-missed-a-step-of-the-clock.md)
 - [A bound such as {06} in a pattern was read as text](pattern-bound-was-read-as-text.md)
 - [Under `pause`, a damaged page that a query meets leaves no primary](paused-primary-meets-damage.md)
 - [Under `pause`, a primary did not mend a damaged page](paused-primary-was-not-mended.md)
+- [Small transactions waited for seconds behind bulk updates](payments-waited-behind-bulk-updates.md)
+- [The pinned log of a possible original passes for expired](pinned-log-passes-for-expired.md)
 - [After CREATE INDEX CONCURRENTLY, a pipeline ran on at READ COMMITTED](pipeline-kept-the-builds-isolation.md)
 - [An encrypted repository had plain reports, and expiry by hand left no audit line](plain-reports-and-unlogged-expiry.md)
 - [A plain repository could not move to an encrypted one](plain-repository-could-not-move.md)
@@ -287,6 +394,8 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A prepared statement gave new columns under their old names](prepared-columns-mislabelled.md)
 - [A prepared query of the past took today's types](prepared-query-of-the-past-took-todays-types.md)
 - [A primary that could save nothing kept its clients, or its role](primary-without-etcd-stayed.md)
+- [A procedure took its snapshot before its lock](procedure-followed-the-catalog-by-a-snapshot.md)
+- [A promoted node still showed `in_hot_standby`](promoted-node-showed-standby.md)
 - [A promoted primary ran out of frames, for good](promoted-primary-ran-out-of-frames.md)
 - [A second repository that replaced the first lost its monthly backups](promoted-second-lost-monthly-backups.md)
 - [A statement from an old snapshot followed later migrations too](provisional-types-followed-later-migrations.md)
@@ -294,25 +403,32 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A simple Query committed a pipeline that awaited its Sync](query-committed-a-pipeline.md)
 - [A query that set tideline.as_of read the present](query-that-set-as-of-read-the-present.md)
 - [Five tests raced with their own set-up](races-in-set-up.md)
+- [A role that may write nothing lost its temporary tables](readers-lost-temporary-tables.md)
 - [Inside BEGIN, a row count left before its proof](receipts-left-before-their-proof.md)
 - [A record's fields lost their scale, length and domain](record-fields-lost-their-scale.md)
 - [`recover-etcd --without` left out the only node that had something](recover-etcd-left-out-a-sole-holder.md)
 - [After `recover-etcd --without`, standbys that lagged elected a primary without the holder of saved writes](recovered-record-trusted-laggards.md)
 - [A change that a full etcd refused stayed in doubt](refused-swap-stayed-in-doubt.md)
+- [A table that an index's function named in a literal could be replaced](regclass-literal-in-an-index.md)
 - [Two regular expressions differed from PostgreSQL's](regular-expressions-differed.md)
 - [`REINDEX CONCURRENTLY` validated a unique index that a partition lacked](reindex-validated-an-unenforced-index.md)
 - [A released pin came back, or let a bare mount point become the second repository](released-pin-left-no-trace.md)
+- [A released pin returned ten minutes late](released-pin-returned-late.md)
+- [A released pin stopped all expiry](released-pin-stopped-expiry.md)
 - [A reload before a node had joined left it the old S3 key](reload-before-joining.md)
 - [Remedies were refused in the very state for which they were given](remedies-that-were-refused.md)
 - [At REPEATABLE READ, a key that was removed since the snapshot gives 40001](removed-key-at-repeatable-read.md)
 - [A node that was removed while it prepared a rollback made itself the primary](removed-node-finished-its-rollback.md)
 - [A removed node that recovered etcd wrote itself into the record](removed-node-recovered-etcd.md)
+- [An object that went during a listing made the bucket look down](removed-object-failed-its-listing.md)
 - [A renamed label in stored expressions and plans (does not happen)](renamed-label.md)
 - [Renaming a type changed what a view read](renamed-type-changed-view.md)
 - [`node replace` mishandled the last standby that could save writes](replace-and-the-last-partner.md)
 - [`node replace` under the same name dropped the last standby](replace-in-place-dropped-the-last-standby.md)
 - [`node replace` tried to take a living member out of etcd](replace-picks-the-wrong-etcd-member.md)
+- [An overload got past its guard by being replaced](replaced-overload-took-a-call.md)
 - [`CREATE OR REPLACE VIEW` failed behind a `DROP VIEW`](replaced-view-was-dropped.md)
+- [Replica triggers fired as for a client's update](replica-triggers-fired-as-for-a-clients-update.md)
 - [Replica triggers did their work too often](replica-triggers-fired-too-often.md)
 - [Tests of replication failed when the machine stalled](replication-tests-and-stalls.md)
 - [Reports that said what was not so, in 0.3.0 (d8d19d6)](reports-that-were-not-so.md)
@@ -323,10 +439,14 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A standby that had restarted and caught up could not vouch for its seat](restarted-standby-did-not-vouch.md)
 - [A restore with another `data_dir` gave an empty shard](restore-beside-another-data-dir.md)
 - [A restore ended early in silence](restore-ended-early-in-silence.md)
+- [A restore from the second repository failed although it was given the key](restore-from-the-second-ignored-its-key.md)
 - [`restore` refused a folder that had only an empty disk for its log](restore-refused-an-empty-log-disk.md)
+- [A restore trusted a repository that was behind](restore-trusted-a-lagging-repository.md)
+- [A restore used an incremental that had failed verification](restore-used-a-doubted-incremental.md)
 - [A restored shard whose first primary was lost early never archived](restored-shard-never-archived.md)
 - [A resumed FETCH read whichever cursor had its name](resumed-fetch-read-another-cursor.md)
 - [The confirmation of a resumed position was not stored](resumed-position-was-not-stored.md)
+- [A resync filled the disk with values that the node had already](resync-fetched-values-it-had.md)
 - [A node that resynced "had never discarded anything"](resync-listed-nothing.md)
 - [The resync of a lagging node filled its disk](resync-of-a-lagging-node-filled-its-disk.md)
 - [A region that returned went on saving beside the one that had taken over](returned-region-went-on-saving.md)
@@ -344,6 +464,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [After a rollback, sequences gave acknowledged numbers again](rollback-gave-numbers-again.md)
 - [Ctrl-C did not stop a rollback](rollback-ignored-signals.md)
 - [After `rollback --accept-data-loss` nobody led](rollback-kept-the-old-stop.md)
+- [`rollback --without` left the lost node in the operator's settings](rollback-left-a-lost-node-in-the-settings.md)
 - [Two ways through a rollback left no primary](rollback-left-no-primary.md)
 - [A rollback gave the numbers of an undone migration again](rollback-missed-numbers-of-open-migration.md)
 - [A return to an old history moved an unrelated sequence](rollback-moved-a-strangers-sequence.md)
@@ -364,20 +485,29 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A fill or a rollback took gigabytes of memory](runs-were-read-all-at-once.md)
 - [Safeguards of the repository turned themselves off](safeguards-that-turned-themselves-off.md)
 - [Salvage doubled a row whose key was changed](salvage-doubled-a-row-with-a-new-key.md)
+- [Salvage failed on a key beyond its old type](salvage-failed-on-a-key-beyond-its-old-type.md)
 - [Salvage's statements failed for tables that refer to each other](salvage-failed-on-mutual-keys.md)
 - [Salvage failed while a node of 0.5.0 led](salvage-failed-under-the-last-release.md)
 - [Salvage missed the rows of a truncated partition](salvage-missed-a-truncated-partition.md)
+- [Salvage missed a younger foreign key's cascade](salvage-missed-a-younger-foreign-key.md)
+- [Salvage missed renamed labels inside other types](salvage-missed-labels-inside-other-types.md)
 - [Salvage missed rows that a TRUNCATE took](salvage-missed-truncated-rows.md)
+- [Salvage put old units back](salvage-put-old-units-back.md)
 - [Salvage overwrote a later link, and left others cleared](salvage-restored-the-wrong-links.md)
 - [Salvage took names for identity](salvage-took-names-for-identity.md)
 - [A CALL that had committed was reported as cancelled](saved-call-was-reported-as-cancelled.md)
 - [A scan waited for a thread for ever](scan-waited-for-a-thread.md)
 - [Damage that a scheduled verification met did not hold expiry back](scheduled-verification-named-no-object.md)
 - [Sealed findings hid damage from the expiry of 0.5.0](sealed-findings-hid-damage.md)
+- [A second repository did not know the timelines from before it was added](second-lacked-an-earlier-timeline.md)
+- [A second accepted loss leapt to the numbers that the first had given](second-loss-repeated-the-leap.md)
 - [Changed tests, read by someone who had not changed them](second-reading-of-changed-tests.md)
 - [What the first repository's safeguards did not cover in the second](second-repository-mishaps.md)
+- [No scheduled verification read the second repository](second-was-never-verified.md)
 - [Bugs in sessions and calls that 0.2.1 shipped](sessions-and-calls.md)
+- [A function's `SET` clause undid a plain `SET`](set-clause-undid-a-plain-set.md)
 - [`ROLLBACK TO` undid more `SET CONSTRAINTS` than PostgreSQL does](set-constraints-in-savepoints.md)
+- [`SET CONSTRAINTS` outlasted a change of type](set-constraints-outlasted-a-new-type.md)
 - [One mistyped size kept every node from starting](setting-too-large-for-any-node.md)
 - [After a rollback the primary ran without the shard's settings](settings-after-a-rollback.md)
 - [Noise that all nodes shared moved the role](shared-noise-moved-the-role.md)
@@ -387,17 +517,23 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Silence taken for absence](silence-taken-for-absence.md)
 - [Commands that give up history passed over the second repository](silent-second-repository.md)
 - [One file was believed on its own word](single-files.md)
+- [After a reboot, a single node led on an older copy of its folder](single-node-led-on-an-older-folder.md)
 - [Slots lost their log, and passed for sound](slots-lost-their-log.md)
 - [A slow election passed for a step of the clock](slow-election-passed-for-a-clock-step.md)
 - [A slow S3 holds up `restore-point`](slow-s3-holds-a-restore-point.md)
 - [A slow or far standby never saved a write](slow-standbys-saved-nothing.md)
+- [An aggregate with a small state spilled all its input](small-aggregate-spilled-its-input.md)
 - [Eleven small differences from PostgreSQL in queries](small-differences-in-queries.md)
 - [Five small differences from PostgreSQL in routines](small-differences-in-routines.md)
 - [Dead values of 2 to 4 KiB filled the disk for good](small-values-were-not-collected.md)
 - [Bugs found by comparing with PostgreSQL](sql-differential.md)
+- [A stable function misses a table that its statement has made](stable-function-misses-a-new-table.md)
+- [A stable function passed an old catalog on](stable-function-passed-on-an-old-catalog.md)
 - [A stable function in CALL, EXECUTE or ALTER TABLE saw half a transfer](stable-function-without-a-plan-saw-half-a-transfer.md)
 - [Sessions' stacks could take the last mapping](stacks-took-the-last-mapping.md)
+- [After a restart, a stale block passed for a torn write](stale-block-passed-for-torn-after-a-restart.md)
 - [A verifier that was stopped held the next one back for 15 minutes](stale-lease-held-verification-back.md)
+- [An old copy of the second repository passed after all nodes had restarted](stale-second-passed-after-a-restart.md)
 - [A standby filled an old copy of the second repository](stale-second-passed-on-standbys.md)
 - [After a stall, a failed build left its index in force](stall-kept-a-failed-index.md)
 - [A drain that stalled ended no statement](stalled-drain-told-nobody.md)
@@ -408,12 +544,14 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [On a standby, a described query failed beside a migration](standby-described-then-bound.md)
 - [A standby's query failed with `40001` after a restart, a failover or a short lag](standby-queries-lost-their-snapshots.md)
 - [A standby on an older disk showed fewer commits than before](standby-went-back-with-its-etcd.md)
+- [Standbys elected after their primary had gone on without them](standbys-elected-behind-a-lone-primary.md)
 - [Standbys elected on a snapshot of etcd that their primary knew to be old](standbys-vouched-for-an-old-record.md)
 - [A starved standby still grew every node's pages](starved-standby-grew-all-pages.md)
 - [After a rollback, `status` gave the abandoned history's positions](status-gave-abandoned-positions.md)
 - [`status` called a range restorable that nobody had looked at](status-vouched-for-unseen-log.md)
 - [A write that was read in steps committed in part](stepped-write-committed-in-part.md)
 - [Leads on storage that cost no data](storage-leads.md)
+- [A stored default argument was missed if it needed a cast](stored-default-with-a-cast.md)
 - [Clients that never log in, or vanish](strangers.md)
 - [A subquery drew from a sequence after the sort](subquery-drew-after-the-sort.md)
 - [A subscription stopped without a conflict](subscription-stopped-without-conflict.md)
@@ -429,14 +567,23 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A test took log from before a swap of the repository for log from after it](test-took-older-log-for-newer.md)
 - [Tests of SQL and clients depended on the clock](tests-of-sql-met-failovers.md)
 - [A listing's last name passed for the archive's end](the-archives-end-had-one-witness.md)
+- [The past has a hole just before a rollback's target](the-past-has-a-hole-before-a-rollbacks-target.md)
+- [The rigs filled their own memory](the-rigs-filled-their-memory.md)
+- [The upgrade made a spoiled standby lead](the-upgrade-made-a-spoiled-standby-lead.md)
 - [The wrong repository, and the wrong node's settings](the-wrong-repository.md)
+- [Three small false errors](three-small-false-errors.md)
+- [Removing an overruled line undid `settings set`](tidied-files-undid-a-set-retention.md)
 - [Over TLS, psycopg waited for ever for the end of some answers](tls-answer-hung-drivers.md)
 - [Bugs found by the torture run](torture.md)
 - [A read-only transaction showed an unsaved payment](transaction-id-made-reads-provisional.md)
+- [After `TRUNCATE`, an index awaited a rebuild that never came](truncate-left-an-index-in-doubt.md)
 - [Clocks that were over a week behind gave a wrong restore](two-clocks-a-week-behind.md)
 - [After the upgrade from 0.2.1, two constraints shared a name](two-constraints-one-name.md)
+- [Two of the changelog's mending steps fell short](two-mending-steps-fell-short.md)
 - [Two publications dropped a partitioned table's updates](two-publications-dropped-updates.md)
+- [Two tests depended on chance](two-tests-depended-on-chance.md)
 - [Bugs in trees and transactions](txn.md)
+- [An unfilled node waited for a lost repository beside a whole member](unfilled-node-ignored-a-whole-member.md)
 - [A winner that lacked pages kept a whole node from leading](unfilled-winner-blocked-whole-node.md)
 - [After an unfinished restore the new shard started empty](unfinished-restore-empty-shard.md)
 - [A UNION without a select list always gave a row](union-without-columns.md)
@@ -448,14 +595,18 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A commit that was under way at the stop held a rollback up](unsaved-commit-held-a-rollback-up.md)
 - [A step of the clock that no commits surrounded gave a wrong restore](unseen-clock-steps.md)
 - [A number was read as text by `concat`, which could end the node](untyped-argument-was-read-as-text.md)
+- [A row without a type was rounded before a comparison](untyped-row-was-rounded-to-match.md)
 - [An update tested the domains of columns that it did not set](update-tested-untouched-domains.md)
 - [An upsert that set a key to its own value passed FOR KEY SHARE](upsert-passed-key-sharers.md)
 - [Behind the example HAProxy file, a vanished client kept its locks](vanished-client-behind-haproxy.md)
+- [A record's field lost the domain of the variable that filled it](variable-lost-its-domain.md)
 - [A verification beside an expiry failed falsely](verification-beside-expiry.md)
 - [A verification dropped the damage that it had found](verification-dropped-its-findings.md)
+- [Verification stopped at a backup that it might not read](verification-stopped-at-a-refusal.md)
 - [An unreadable object left the last verification passed](verification-that-could-not-read.md)
 - [A view's `regtype[]` needed a type that never was](view-needed-a-type-that-never-was.md)
 - [A view read its `regtype` and `regnamespace` literals anew each time](view-reread-object-names.md)
+- [A view may show the ungrouped side of `USING`](view-shows-the-ungrouped-side-of-using.md)
 - [A statement took no lock on a view](view-was-never-locked.md)
 - [Views, rights and depth in 0.3.0](views-rights-and-depth.md)
 - [Views that lost or changed a domain did not load from a dump](views-that-lost-a-domain.md)
@@ -466,5 +617,6 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A row was built outside `query_memory`](wide-row-was-not-counted.md)
 - [What the last check of 0.3.0 found](witness.md)
 - [Work that neither yielded nor stopped, in 0.3.0](work-that-held-workers.md)
+- [A write to partitions skipped a trigger that it had added](write-skipped-its-own-new-trigger.md)
 - [The cap on writing transactions looked like a final refusal](writers-cap-looked-final.md)
 - [About 250 written cases compared only two refusals](written-cases-did-not-run.md)
