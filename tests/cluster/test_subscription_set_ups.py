@@ -17,8 +17,9 @@ def source(folder):
 def outcome(shard, source):
     """Waits until the subscription has caught up, or gives its error."""
     [(end,)] = sql(source, "SELECT pg_logical_emit_message(true, 'mark', '')::text")
-    question = f"""SELECT CASE WHEN latest_end_lsn >= '{end}' THEN 'caught up' ELSE last_error END
-        FROM pg_stat_subscription"""
+    # 55006: the sender of the last stream has yet to give the slot up.
+    question = f"""SELECT CASE WHEN latest_end_lsn >= '{end}' THEN 'caught up'
+        WHEN last_error !~ '^55006: .*is active for PID' THEN last_error END FROM pg_stat_subscription"""
     return eventually("it catches up or stops", lambda: shard.sql(question)[0][0])
 
 

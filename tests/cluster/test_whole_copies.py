@@ -21,6 +21,8 @@ def test_the_command_guards_nodes_of_the_last_release(new_shard):
     shard.sql(Payments.TABLE)
     shard.await_replay()
     shard.run("resync", "n2")
+    shard.await_state("n2", "standby")
+    shard.await_sync_set("n2", "n3")
     shard.kill("n3")
     for command in ("node remove n2", "node bar n2", "node replace n2 n2", "resync n2"):
         assert "all the data" in shard.refusal(*command.split())
