@@ -187,7 +187,8 @@ class Years {
       if (backup.outlives_log != (backup.start < first->start))
         broken("wrong expiry", "{} is wrongly listed in {}, whose log is to begin with {}", backup.id,
                policy.repo, first->id);
-      marks += (backup.outlives_log ? 1 : 0) + (taken(backup.id).kept_by_hand ? 1 : 0);
+      // Outliving the log takes a pair; see KeptMark.
+      marks += (backup.outlives_log ? 2 : 0) + (taken(backup.id).kept_by_hand ? 1 : 0);
     }
     if (const auto names = must("listing", repo::mark_names(repository, {})); names.size() != marks)
       broken("wrong expiry", "{} has the marks {}", policy.repo, names);
