@@ -4,14 +4,19 @@ All ran on one crowded machine of 32 cores.
 
 ## The scripts of the known bugs
 
-149 outside scripts for the bugs of 0.5.0 ran once on `ca513999`, and 139 gave the right outcome. Those of stops and false errors that have no whole fix yet were left out.
+The outside scripts for the bugs of all releases ran once on `402c6097`. Of 390, 368 gave the right outcome. Another 18 are run by hand, and were not.
 
 | Not right | Why |
 |---|---|
-| `damaged_last_flush_vanishes`, `failover_without_misses_damaged_tail`, `accepted_loss_repeats_numbers`, `older_folder_of_single_node_leads`, `copy_of_whole_disk_expires_originals_backups` | Open losses. No fix has been tried yet |
-| `small_differences`, of functions and triggers | One case is open |
-| `expiry_beside_first_slot_takes_its_log`, `old_command_expires_kept_backup` | Their checks no longer apply. Copies that were carried over fail on 0.5.0, and pass |
-| `slot_without_its_log_passes_for_sound`, `added_node_leads_without_second_repository` | A new refusal stops their set-up |
+| `asyncpg_cannot_send_nested_rows`, `encrypted_repository_has_plain_reports` | Open bugs. In the second, the findings are still plain |
+| `old_command_expires_kept_backup` | Its check no longer applies. A copy that was carried over failed on 0.5.0, and passed on an earlier commit |
+| `long_calls_never_yield`, `replay_lag_unbounded`, `stale_read_in_writing_transaction` | The first two missed a time, and the third lost its primary in its set-up, at a load of over 100. They were right at a load of about 55 |
+| `table_lock_queue_cubic` | It missed its time in both runs, and 0.5.0 was right in one. Not explained |
+| `forced_failover_takes_short_listing_for_the_end` | Its load paused in both runs, which fails its set-up, and 0.5.0 was right in one. Not explained |
+| `slot_without_its_log_passes_for_sound`, `added_node_leads_without_second_repository`, `new_repository_leaves_a_hole`, `forced_failover_in_conflict_drops_archived_commits`, `catch_up_by_pages_serves_half_a_commit` | A new refusal or wait stops their set-up. They have yet to be carried over |
+| `foreign_page_spoils_the_count`, `verify_fails_falsely_beside_expiry` | Their set-up fails on 0.5.0 too. The same |
+| `dry-run-misses-read-only-file` | The run gave its user a folder of marks that it could not write. With the default folder, the dry run and the real one agreed |
+| Six for a shard of 2 TiB | Their tools build only with 0.4.0 |
 
 ## Tests that failed on the way
 
@@ -23,3 +28,7 @@ All ran on one crowded machine of 32 cores.
 | `TwoRepositories.AKeptBackupOfAnAbandonedHistoryIsCopied` | [A fix that was not whole](bugs/a-kept-backup-still-failed-verification.md) |
 | `test_a_log_on_its_own_disk_has_a_reserve` | [A refusal that was too wide](bugs/cluster-up-refused-a-prepared-folder.md) |
 | Three fault runs, all on one worker of pytest | It ran off its main thread, and so could not set a signal's handler. By reading, that needs `-v`, which makes pytest-xdist run something else there first |
+| `test_a_resync_does_not_fill_the_disk_with_missed_log`, in CI | [A fix that was not whole](bugs/a-resync-began-on-a-disk-full-of-log.md) |
+| `TwoRepositories.TheSecondMayBeUnderObjectLock`, once | [Probably MinIO's start](bugs/a-test-of-object-lock-failed-once.md) |
+| A test of removals, and one of the collector under the thread sanitizer | [The tests' own chance](bugs/two-tests-depended-on-chance.md) |
+| `Simulation.KeepsWhatThePolicySaysForTwoYears` | A backup that outlives the log now has two marks. The check counts both |
