@@ -582,6 +582,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Two of the changelog's mending steps fell short](two-mending-steps-fell-short.md)
 - [Two publications dropped a partitioned table's updates](two-publications-dropped-updates.md)
 - [Two tests depended on chance](two-tests-depended-on-chance.md)
+- [Two tests did not wait for a state](two-tests-did-not-wait-for-a-state.md)
 - [Bugs in trees and transactions](txn.md)
 - [An unfilled node waited for a lost repository beside a whole member](unfilled-node-ignored-a-whole-member.md)
 - [A winner that lacked pages kept a whole node from leading](unfilled-winner-blocked-whole-node.md)
