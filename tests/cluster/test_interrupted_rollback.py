@@ -16,7 +16,8 @@ def begin_rollback(shard, leader):
 def test_a_signal_leaves_the_shard_as_it_was(steady_shard, number):
     shard = steady_shard
     shard.run("cluster", "stop", "n3")
-    shard.run("cluster", "start", "n3", env={"TIDELINE_FAULTS": "rollback.staged=sleep:10000"})
+    # It waits, with its pages staged, until it notices the interruption.
+    shard.run("cluster", "start", "n3", env={"TIDELINE_FAULTS": "rollback.goes_on=fail"})
     shard.await_state("n3", "standby")
     shard.sql(Payments.TABLE)
     shard.run("backup", "create")

@@ -116,6 +116,7 @@ class Preparation {
     if (!others_save_writes(stop)) TRY(stop_writes(TimeLimit(kLongestDecision, stop).token()));
     TRY(stage_pages(progress, stop));
     TRY(fault_point("rollback.staged"));
+    if (!fault_point("rollback.goes_on")) sleep_for(24h, stop);
 
     standing_.set_reason("reading the log that the rollback gives up");
     GivenUpReader given_up(repository_, staged_.history, [&](std::uint64_t done, std::uint64_t total) {
