@@ -11,4 +11,4 @@ Checking a standby's digests against the primary's would not do, since under loa
 
 **Test.** `Rewind.AResyncThatDoubtsTheStandbysReadsOnlyThePrimary`.
 
-**Cost.** The primary reads all its pages, as it does for `compare`. A clone still draws on the standbys, so it can copy a wrong one until `compare` has named that.
+**Cost.** The primary reads all its pages, as it does for `compare`. [Other repairs](a-clone-copied-a-wrong-standby.md) were fixed later.

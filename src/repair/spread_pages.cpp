@@ -2,9 +2,23 @@
 
 #include <algorithm>
 
+#include "base/memory.h"
+#include "pages/page.h"
 #include "runtime/task.h"
 
 namespace tideline {
+namespace {
+
+// The primary reads a whole range for its digests. For scattered pages, it is cheaper to send them itself.
+std::optional<PageRange> dense_range(std::span<const PageId> pages) {
+  constexpr std::uint64_t kMostReadForEach = 4;
+  if (pages.empty()) return std::nullopt;
+  const auto [first, last] = std::ranges::minmax(pages);
+  const PageRange range{first, number_of(last) - number_of(first) + 1};
+  return range.count <= kMostReadForEach * pages.size() ? std::optional(range) : std::nullopt;
+}
+
+}  // namespace
 
 SpreadPages::SpreadPages(std::span<PageSource* const> standbys, PageSource& primary, History history)
     : primary_(primary), history_(std::move(history)) {
@@ -45,28 +59,29 @@ Result<> SpreadPages::begin_primary() {
   return {};
 }
 
+// Empty once no standby is left.
 template <class Ask>
-auto SpreadPages::from_any(const Ask& ask) {
-  using Answer = decltype(ask(primary_));
-  if (prefers_primary_) {
-    if (const Result<> begun = begin_primary(); !begun) return Answer(fail(begun.error()));
-    Answer answer = ask(primary_);
-    if (answer || answer.error().code != ErrorCode::kCorrupt) return answer;
-  }
+auto SpreadPages::from_standby(const Ask& ask) -> std::optional<Answer<Ask>> {
   while (true) {
     const auto idlest = std::ranges::min_element(standbys_, {}, [](const Standby& standby) {
       return std::pair(standby.dropped.load(), standby.busy.load());
     });
-    if (idlest == standbys_.end() || idlest->dropped) break;
+    if (idlest == standbys_.end() || idlest->dropped) return std::nullopt;
     ++idlest->busy;
-    Answer answer = ask(*idlest->pages);
+    auto answer = ask(*idlest->pages);
     --idlest->busy;
     if (answer || answer.error().code == ErrorCode::kStopped) return answer;
     idlest->dropped = true;
   }
-  if (const Result<> begun = begin_primary(); !begun) return Answer(fail(begun.error()));
-  Answer answer = ask(primary_);
-  if (!answer && answer.error().code == ErrorCode::kCorrupt) primary_is_damaged_ = true;
+}
+
+template <class Ask>
+auto SpreadPages::from_primary_unless_damaged(const Ask& ask) -> Answer<Ask> {
+  TRY(begin_primary());
+  auto answer = ask(primary_);
+  if (answer || answer.error().code != ErrorCode::kCorrupt) return answer;
+  if (auto other = from_standby(ask)) return *std::move(other);
+  primary_is_damaged_ = true;
   return answer;
 }
 
@@ -77,11 +92,37 @@ Result<std::vector<PageRange>> SpreadPages::changed_since(Lsn since) {
 }
 
 Result<Lsn> SpreadPages::read(std::span<const PageId> pages, ByteSpan into) {
-  return from_any([&](PageSource& source) { return source.read(pages, into); });
+  const auto read_all = [&](PageSource& source) { return source.read(pages, into); };
+  const std::optional<PageRange> range = prefers_primary_ ? std::nullopt : dense_range(pages);
+  const std::optional<Result<Lsn>> sent = range ? from_standby(read_all) : std::nullopt;
+  if (!range || !sent) return from_primary_unless_damaged(read_all);
+  if (!*sent) return *sent;
+  return std::max(**sent, TRY(replace_differing(*range, pages, into)));
+}
+
+// Most of those have merely changed in between.
+Result<Lsn> SpreadPages::replace_differing(PageRange range, std::span<const PageId> pages, ByteSpan copies) {
+  const std::vector<Digest> digests = TRY(digest(range));
+  if (digests.size() != range.count) return fail(ErrorCode::kUnavailable, "it sent too few checksums");
+  std::vector<PageId> differing;
+  std::vector<char*> places;
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    char* const copy = &copies[i * kPageBytes];
+    if (Digest::of(copy) == digests[number_of(pages[i]) - number_of(range.first)]) continue;
+    differing.push_back(pages[i]);
+    places.push_back(copy);
+  }
+  if (differing.empty()) return Lsn();
+  const AlignedBuffer right(differing.size() * kPageBytes, AlignedBuffer::Pages::kSmall);
+  const Lsn newest = TRY(
+      from_primary_unless_damaged([&](PageSource& source) { return source.read(differing, right.span()); }));
+  for (std::size_t i = 0; i < places.size(); ++i)
+    std::memcpy(places[i], right.data() + i * kPageBytes, kPageBytes);
+  return newest;
 }
 
 Result<std::vector<PageSource::Digest>> SpreadPages::digest(PageRange range) {
-  return from_any([&](PageSource& source) { return source.digest(range); });
+  return from_primary_unless_damaged([&](PageSource& source) { return source.digest(range); });
 }
 
 }  // namespace tideline

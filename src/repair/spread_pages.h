@@ -11,7 +11,8 @@
 namespace tideline {
 
 // Draws pages from several standbys at once, so that a repair leaves the primary's link to commits. One that
-// fails, or has another history, is dropped; the primary serves when none is left.
+// fails, or has another history, is dropped; the primary serves when none is left. A standby's page may be
+// wrong and yet pass its checksums, so it counts only if the primary has the same, or a damaged one.
 class SpreadPages final : public PageSource {
  public:
   // The sources must outlive this.
@@ -35,7 +36,15 @@ class SpreadPages final : public PageSource {
   };
 
   template <class Ask>
-  auto from_any(const Ask& ask);
+  using Answer = std::invoke_result_t<Ask, PageSource&>;
+
+  template <class Ask>
+  std::optional<Answer<Ask>> from_standby(const Ask& ask);
+  template <class Ask>
+  Answer<Ask> from_primary_unless_damaged(const Ask& ask);
+  // Gives a saved position that no replacement is past.
+  [[nodiscard]] Result<Lsn> replace_differing(PageRange range, std::span<const PageId> pages,
+                                              ByteSpan copies);
   [[nodiscard]] Result<> begin_primary();
 
   std::deque<Standby> standbys_;
