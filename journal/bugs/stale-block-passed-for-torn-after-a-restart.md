@@ -19,4 +19,4 @@ The bits are the offsets of two empty runs, which every earlier release applies 
 **Test.** `tests/cluster/test_stale_blocks.py`.
 
 **Cost.** Six bytes for each edit, in the log and in patches. A commit of one small row logs 207 bytes, against 186 under 0.5.0. One pass over the page at its first change after loading, and when it is shelved.
-Edits that 0.5.0 wrote have no such check, and one stale block in 17 million passes by chance.
+Edits that 0.5.0 wrote have no such check, and one stale block in 17 million passes by chance. `test_a_stale_block_behind_an_edit_of_the_last_release_is_refused` shows the first, and is expected to fail.

@@ -7,8 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from control_file import forget_version_digests
-from harness import STEADY, connect, eventually, position
+from harness import STEADY, connect, eventually, position, running_release
 from known_issues import known_issue, shows_the_bug
+from stale_blocks import lose_a_block, read_order, sealed, start_again
 
 MIB = 1 << 20
 PAGE = 8192
@@ -51,6 +52,17 @@ def test_a_page_that_was_lost_with_its_version_before_the_upgrade_is_not_built_o
     shard.primary()
     with shows_the_bug(), contextlib.suppress(psycopg.Error):
         assert shard.sql("UPDATE account SET balance = balance + 1 RETURNING balance") == [(151,)]
+
+
+@known_issue("an edit by 0.5.0 has no second checksum, so a stale block behind it can pass for mended")
+def test_a_stale_block_behind_an_edit_of_the_last_release_is_refused(new_shard):
+    with running_release("0.5.0"):
+        shard = new_shard().up(standbys=0, settings=["redo_time=2s"])
+        conninfo = shard.conninfo()
+        key = lose_a_block(shard)
+    start_again(shard)
+    with shows_the_bug(), contextlib.suppress(psycopg.Error):
+        assert read_order(conninfo, key) == [(sealed(5000),)]
 
 
 @known_issue("a standby that another program has filled cannot take an unsaved tail, so no election ends")
