@@ -12,5 +12,5 @@
 
 **Cost.** One `stat` for each kept file every ten seconds, and a census at each start even without such files.
 
-**Still open, and not tried.** A file that is short or damaged leaves no gap, so delete it before the resync. A restore has pages and no records, so it would have to make up records at the right positions.
+**Still open, and not tried.** A restore has pages and no records, so it would have to make up records at the right positions.
 Undoing a value in a rollback takes a page as well. `tests/known_issues/test_open_room.py` shows the last two.

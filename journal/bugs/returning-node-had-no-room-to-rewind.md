@@ -7,7 +7,7 @@
 **Cause.** Nobody could ask it for room, and it kept the abandoned values until the pages were in place.
 
 **Fix.** It counts the room first. If that is short, it cuts its log before it copies, which frees those values. If the pages alone do not fit, it
-still cannot rejoin.
+still cannot rejoin, [unless they are blank](blank-pages-filled-a-rewinding-disk.md).
 
 **Test.** `test_a_node_that_missed_a_rollback_frees_room_for_it`.
 

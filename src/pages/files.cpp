@@ -114,6 +114,7 @@ Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::ui
     return fail(ErrorCode::kCorrupt, "{} holds {} pages, but held {}: a page file is missing or cut short",
                 files->folder_.string(), files->page_count(), synced_page_count);
   }
+  files->page_count_at_open_ = files->page_count_;
   TRY(files->positions_->take_space(files->page_count()));
   TRY(files->positions_->shrink(files->page_count()));
   return files;
@@ -214,7 +215,7 @@ Result<> PageFiles::write(std::span<const PageBuffer> pages) {
     const auto joins = [&](std::size_t at) {
       return at < pages.size() && pages[at].id == pages[first].id + (at - first) &&
              (at == first || number_of(pages[at].id) % kSegmentPages != 0) &&
-             is_vacant(pages[at].id, pages[at].page);
+             is_empty_page(pages[at].id, pages[at].page);
     };
     while (joins(end)) ++end;
     if (end > first && TRY(store_as_hole(pages.subspan(first, end - first)))) continue;

@@ -41,13 +41,14 @@ class PageFiles {
   [[nodiscard]] Result<> read(std::span<const PageBuffer> pages);
   // Without that check, for a caller that compares them with another node's.
   [[nodiscard]] Result<> read_as_stored(std::span<const PageBuffer> pages);
-  // Vacant pages become holes.
+  // Vacant and blank pages become holes.
   [[nodiscard]] Result<> write(std::span<const PageBuffer> pages);
   // Takes disk space for all pages below `page_count`, unless they are absent.
   enum class Growth : bool { kAllocated, kSparse };
   [[nodiscard]] Result<> grow(std::uint64_t page_count, Growth growth = Growth::kAllocated);
   // In place of a write, for a page that was read and is right as it is stored.
   [[nodiscard]] Result<> affirm(PageId page, Lsn position);
+  [[nodiscard]] bool may_lack_place(PageId page, const PageVersion& version) const;
   // Takes disk space for a page that is about to be used, be it past the end or a hole.
   [[nodiscard]] Result<> take_room(PageId page);
   // In place of that, for a page that will be logged.
@@ -126,6 +127,7 @@ class PageFiles {
   Mutex sync_mutex_;
   std::vector<std::unique_ptr<Segment>> segments_;  // Fixed size; set below page_count_.
   std::atomic<std::uint64_t> page_count_ = 0;
+  std::uint64_t page_count_at_open_ = 0;
   std::atomic<bool> folder_unsynced_ = true;
 };
 

@@ -34,7 +34,10 @@ Result<bool> PageFiles::punch(PageRange range) {
 
 Result<bool> PageFiles::store_as_hole(std::span<const PageBuffer> run) {
   if (!TRY(punch({run.front().id, run.size()}))) return false;
-  for (const auto [id, page] : run) TRY(positions_->record_hole(id, page_position(page)));
+  for (const auto [id, page] : run) {
+    const Lsn position = page_position(page);
+    TRY(position == Lsn() ? positions_->record_written(id, position) : positions_->record_hole(id, position));
+  }
   const std::lock_guard lock(grow_mutex_);
   for (const PageBuffer& page : run) refilled_.erase(number_of(page.id) / kRefillPages);
   return true;
@@ -56,10 +59,17 @@ Result<> PageFiles::take_places(PageRange range) const {
       .file.allocate(number_of(range.first) % kSegmentPages * kPageBytes, range.count * kPageBytes);
 }
 
+// No version tells whether a blank page is a hole. But only a repair makes it one, while no cache is open.
+bool PageFiles::may_lack_place(PageId page, const PageVersion& version) const {
+  return version.hole || version.logged || number_of(page) >= page_count_ ||
+         (version.position == Lsn() && number_of(page) < page_count_at_open_) ||
+         (lacks_pages_ && absent_->is_absent(page, version));
+}
+
 Result<> PageFiles::take_room(PageId page) {
   TRY(grow(number_of(page) + 1));
   const PageVersion version = TRY(version_of(page));
-  if (!version.hole && !version.logged && !(lacks_pages_ && absent_->is_absent(page, version))) return {};
+  if (!may_lack_place(page, version)) return {};
   const std::lock_guard lock(grow_mutex_);
   if (version.logged) {
     if (!set_spare(page, false)) TRY(refill(page, kLoggedRefillPages));

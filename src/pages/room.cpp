@@ -9,11 +9,7 @@ namespace tideline {
 Result<std::uint64_t> bytes_to_place(PageFiles& files, std::span<const PageId> pages) {
   std::uint64_t bytes = 0;
   for (const PageId page : pages) {
-    const PageVersion version = TRY(files.version_of(page));
-    const AbsentPages* const absent = files.absent();
-    if (version.logged || version.hole || number_of(page) >= files.page_count() ||
-        (absent != nullptr && absent->is_absent(page, version)))
-      bytes += kPageBytes;
+    if (files.may_lack_place(page, TRY(files.version_of(page)))) bytes += kPageBytes;
   }
   return bytes;
 }

@@ -21,6 +21,33 @@ Result<> keep_named(std::vector<Lsn>& ends, PageFiles& files, const std::stop_to
   return {};
 }
 
+Result<> make_logged(std::span<const Record> records, PageFiles& files, std::uint64_t page_count) {
+  std::map<PageId, Lsn> versions;
+  for (const Record& record : records) {
+    TRY(for_each_edit(record.edits, [&](const Edit& edit) {
+      if (edit.clears && number_of(edit.page) < page_count) versions[edit.page] = record.end;
+    }));
+  }
+  if (versions.empty()) return {};
+  TRY(files.grow(number_of(versions.rbegin()->first) + 1, PageFiles::Growth::kSparse));
+  std::vector<PageRange> placed;  // Each within one file.
+  for (const auto& [page, end] : versions) {
+    const PageVersion before = TRY(files.version_of(page));
+    const bool has_place = before.position != Lsn() && !files.may_lack_place(page, before);
+    if (!files.positions().record_logged(page, end) || !has_place) continue;
+    if (placed.empty() || placed.back().first + placed.back().count != page ||
+        number_of(page) % PageFiles::kSegmentPages == 0)
+      placed.push_back({page, 0});
+    ++placed.back().count;
+  }
+  const Result<std::uint64_t> synced = files.sync();
+  if (!synced && synced.error().code != ErrorCode::kDiskFull) panic(synced.error().message);
+  TRY(synced);
+  // Or the disk would hold those values twice.
+  for (const PageRange range : placed) TRY(files.give_back_places(range));
+  return {};
+}
+
 }  // namespace
 
 Result<> take_kept_values(Control& control, PageFiles& files, std::uint64_t page_count,
@@ -35,6 +62,7 @@ Result<> take_kept_values(Control& control, PageFiles& files, std::uint64_t page
 
   const auto ask_source = [&](ByteView request) -> Result<Bytes> {
     Result<Bytes> answer = ask(request);
+    if (answer) progress.bytes_copied += answer->size();
     if (answer || answer.error().code == ErrorCode::kUnsupported)
       return std::move(answer).value_or(Bytes());  // 0.5.0 offers none.
     return fail(ErrorCode::kUnavailable, "reading from the source: {}", answer.error().message);
@@ -43,23 +71,17 @@ Result<> take_kept_values(Control& control, PageFiles& files, std::uint64_t page
   const auto narrow = [&](std::vector<Lsn>& ends) {
     return sound ? keep_named(ends, files, stop) : Result<>();
   };
-  return fetch_kept(control, ask_source, narrow, [&](std::span<const Record> records) -> Result<> {
-    std::map<PageId, Lsn> versions;
-    for (const Record& record : records) {
-      TRY(for_each_edit(record.edits, [&](const Edit& edit) {
-        if (!sound && edit.clears && number_of(edit.page) < page_count) versions[edit.page] = record.end;
-      }));
-      progress.bytes_copied += record.end.bytes_since(record.start);
-    }
-    if (!versions.empty())
-      TRY(files.grow(number_of(versions.rbegin()->first) + 1, PageFiles::Growth::kSparse));
-    for (const auto& [page, end] : versions)
-      (void)files.positions().record_logged(page, end);  // Or it is copied.
-    const Result<std::uint64_t> synced = files.sync();
-    if (!synced && synced.error().code != ErrorCode::kDiskFull) panic(synced.error().message);
-    TRY(synced);
-    return fault_point("resync.values_taken");
-  });
+  return fetch_kept(
+      control, ask_source,
+      {.narrow = narrow,
+       .list_needed =
+           [&](const RecordOwner::Visit& visit) { return files.positions().list_logged(visit, stop); },
+       .adopt = [&](std::span<const Record> records) -> Result<> {
+         if (!sound) TRY(make_logged(records, files, page_count));
+         return fault_point("resync.values_taken");
+       },
+       .adopts_own = !sound},
+      stop);
 }
 
 }  // namespace tideline

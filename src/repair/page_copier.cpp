@@ -82,12 +82,7 @@ Result<> PageCopier::copy_batch(std::span<const PageId> pages, std::uint64_t bla
       return fail(ErrorCode::kUnavailable, "the source sent a damaged copy of page {}", number_of(pages[i]));
     }
     filled += empty ? 0 : 1;
-    if (page_position(page) != Lsn() || number_of(pages[i]) < blank_from) {
-      writes.push_back({pages[i], page});
-    } else if (number_of(pages[i]) < own_page_count_) {
-      // Not before the source has said so: zeros may be a lost page, which only its version shows.
-      TRY(files_.positions().record(pages[i], Lsn()));
-    }
+    if (page_position(page) != Lsn() || number_of(pages[i]) < blank_from) writes.push_back({pages[i], page});
   }
   TRY(files_.write(writes));
   progress_.bytes_copied += filled * kPageBytes;
@@ -104,12 +99,12 @@ Result<> PageCopier::copy_differing_batch(PageRange range, ByteSpan buffer) {
   }
   // What cannot be read is copied; writing it may even heal the disk.
   if (number_of(range.first) >= own_page_count_ || !files_.read_as_stored(own))
-    return copy_batch(pages, own_page_count_, buffer);
+    return copy_batch(pages, kMaxPageCount, buffer);
   // Such as those that an interrupted clone did not reach. To compare them, the source would read twice.
   const auto is_blank = [](const PageBuffer& each) {
     return page_position(each.page) == Lsn() && page_is_intact(each.id, each.page);
   };
-  if (std::ranges::all_of(own, is_blank)) return copy_batch(pages, number_of(range.first), buffer);
+  if (std::ranges::all_of(own, is_blank)) return copy_batch(pages, kMaxPageCount, buffer);
   const auto theirs = TRY(from_source(sources_.pages.digest(range)));
   if (theirs.size() != own.size()) return fail(ErrorCode::kUnavailable, "the source sent too few checksums");
   pages.clear();
@@ -123,7 +118,7 @@ Result<> PageCopier::copy_differing_batch(PageRange range, ByteSpan buffer) {
       pages.push_back(own[i].id);
     }
   }
-  return copy_batch(pages, own_page_count_, buffer);
+  return copy_batch(pages, kMaxPageCount, buffer);
 }
 
 Result<PageCopier::Outcome> PageCopier::finish() {

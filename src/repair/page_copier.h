@@ -45,7 +45,7 @@ class PageCopier {
  private:
   using BatchJob = std::function<Result<>(PageRange slice, ByteSpan buffer)>;
   Result<std::uint64_t> in_batches(std::uint64_t from, std::uint64_t end, Instant until, const BatchJob& job);
-  // The pages from `blank_from` on are known to be zeros here.
+  // Blank pages from `blank_from` on are left out, since the files end there.
   Result<> copy_batch(std::span<const PageId> pages, std::uint64_t blank_from, ByteSpan buffer);
   Result<> copy_differing_batch(PageRange range, ByteSpan buffer);
 

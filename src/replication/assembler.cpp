@@ -161,7 +161,8 @@ Result<> Assembler::append(Lsn until, Lsn record_end, const std::function<Lsn()>
                            const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const Lsn from = log_.end();
-    const Lsn limit = horizon ? std::max(horizon(), from) : Lsn::max();
+    const Lsn limit =
+        std::max(from, std::min(horizon ? horizon() : Lsn::max(), disk_limit_ ? disk_limit_() : Lsn::max()));
     if (limit < std::min(until, from + kMaxRecordBytes)) {
       sleep_for(kHorizonRetry, stop);
       continue;

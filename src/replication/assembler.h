@@ -28,7 +28,13 @@ class Assembler {
  public:
   static constexpr std::uint64_t kWindowBytes = 64 * kMiB;
 
-  explicit Assembler(Log& log) : log_(log), base_(log.end()), appended_(log.end()), next_(log.end()) {}
+  // `disk_limit` is that of ReceiverHooks.
+  explicit Assembler(Log& log, std::function<Lsn()> disk_limit = {})
+      : log_(log),
+        disk_limit_(std::move(disk_limit)),
+        base_(log.end()),
+        appended_(log.end()),
+        next_(log.end()) {}
 
   // The chunk must end by window_end(). After an error nothing more is appended. Whoever appends waits for
   // the horizon, if there is one, to pass what has come.
@@ -66,6 +72,7 @@ class Assembler {
   [[nodiscard]] ByteView view(Lsn from, Lsn until) const;
 
   Log& log_;
+  const std::function<Lsn()> disk_limit_;
   // A ring, followed by a copy of its beginning, so that every record lies somewhere in one piece.
   const AlignedBuffer window_{kWindowBytes + kMaxRecordBytes};
 

@@ -52,7 +52,7 @@ class Receiver final : public LogReceiver, LogObserver {
       log_ = &log;
       hooks_ = std::move(hooks);
     }
-    assembler_.emplace(log);
+    assembler_.emplace(log, hooks_.disk_limit);
     if (options_.server != nullptr)
       feed_.emplace(*options_.server, log, FeedOptions{.arrivals = &*assembler_});
     TRY(control_->send(stream::kZoneType, options_.zone, send_deadline()));

@@ -43,6 +43,7 @@ struct ReceiverHooks {
   // While far behind, and while nobody needs its flush, the standby appends no further than this. Called
   // from several threads at once. Optional.
   std::function<Lsn()> horizon;
+  std::function<Lsn()> disk_limit;  // The same, but it holds whoever waits. Optional.
 };
 
 struct ReceiverOptions {

@@ -18,16 +18,19 @@ def test_a_restore_fits_an_equal_disk(mount, folder, new_shard):
         assert done.returncode == 0, done.stderr
 
 
-@known_issue("a node that missed a rollback needs a page for each value that was given up")
+@known_issue("a node that missed a rollback needs a page for each value that comes back")
 def test_a_node_that_missed_a_rollback_needs_no_more_room_than_before(mount, folder, new_shard):
     shard = new_shard().up(settings=[STEADY, on_small_disk(mount, folder, "n3", 96), "redo_time=1s"])
     shard.sql(TABLE)
-    shard.run("backup", "create")
-    shard.run("restore-point", "good")
     for first in range(0, 13_000, 500):
         insist(shard, adding(first, 500))
         shard.await_replay()
-    eventually("the values are kept", lambda: (shard.node("n3").get("kept_log_bytes") or 0) > 36 << 20)
+    shard.run("backup", "create")
+    shard.run("restore-point", "good")
+    for first in range(0, 13_000, 500):
+        insist(shard, f"DELETE FROM docs WHERE id < {first + 500}")
+        insist(shard, adding(13_000 + first, 500))
+        shard.await_replay()
     shard.run("cluster", "stop", "n3")
     assert shard.heard("rollback", "--to-name", "good", "--yes").returncode == 0
     shard.run("cluster", "start", "n3", check=False)

@@ -136,6 +136,8 @@ Result<Collector::Count> Collector::census(std::span<const Extent> stretches, co
 }
 
 Result<> Collector::collect(const std::stop_token& stop) {
+  const std::unique_lock packing(files_.packing_mutex(), std::try_to_lock);
+  if (!packing) return fail(ErrorCode::kStopped, "a resync is fetching records");
   // Listed first: a census is final only for files that had left the log when it began.
   const std::vector<SharedRecordFile> listed = files_.list_kept();
   std::vector<Extent> stretches;

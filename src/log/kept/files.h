@@ -68,6 +68,8 @@ class KeptFiles {
 
   // For the collector.
 
+  // Held by whoever replaces kept files, from when it lists them. Two at once could leave packs that overlap.
+  [[nodiscard]] Mutex& packing_mutex() { return packing_mutex_; }
   [[nodiscard]] std::vector<SharedRecordFile> list_kept() const;  // In order.
   // Where no file is, before the first segment. No segment will ever be kept there.
   [[nodiscard]] std::vector<Segments::Extent> gaps_before_log(Lsn log_start) const;
@@ -119,6 +121,7 @@ class KeptFiles {
   std::atomic<std::uint64_t> lost_records_ = 0;
   std::atomic<std::uint64_t> moved_bytes_ = 0;
 
+  Mutex packing_mutex_;
   Mutex moving_mutex_;   // Held from a file's renaming until memory knows of it.
   mutable Mutex mutex_;  // Never held across I/O.
   Files kept_ GUARDED_BY(mutex_);

@@ -77,17 +77,100 @@ Result<std::vector<Record>> fetch_records(std::span<const Lsn> ends, const Histo
   return records;
 }
 
-Result<> add_pack(KeptFiles& files, Lsn start, std::span<const Record> records) {
-  RecordFile pack{start, records.back().end, files.next_pack_number()};
+Result<> add_pack(KeptFiles& files, Segments::Extent stretch, std::span<const Record> records) {
+  RecordFile pack{stretch.start, stretch.end, files.next_pack_number()};
   const Path unfinished = files.folder() / KeptFiles::kUnfinishedPacks.front();
   PackWriter writer(
       TRY(File::open(unfinished, {.create = true, .urgency = Urgency::kCatchingUp, .direct = true})),
       pack.pack, records.size());
   for (const Record& record : records) TRY(writer.add(record.end, stored_bytes(record)));
   pack.bytes = TRY(writer.finish());
-  Bin unused(files.folder());  // It replaces no file.
-  return files.install(pack, unfinished, unused);
+  Bin replaced(files.folder());
+  TRY(files.install(pack, unfinished, replaced));
+  return replaced.empty(replaced.bytes());
 }
+
+std::span<const Lsn> ends_within(std::span<const Lsn> ends, Lsn start, Lsn end) {
+  return {std::ranges::upper_bound(ends, start), std::ranges::upper_bound(ends, end)};
+}
+
+// Replaces each kept file that is damaged or cut short by a pack of what it has and what it lacks.
+class FileMender {
+ public:
+  FileMender(Control& control, const AskAboutKept& ask, const KeptTaker& taker, std::stop_token stop)
+      : kept_(control.kept()),
+        history_(control.state().history),
+        ask_(ask),
+        taker_(taker),
+        stop_(std::move(stop)) {}
+
+  Result<> run(std::span<const Lsn> offered) {
+    for (const SharedRecordFile& file : kept_.files().list_kept())
+      TRY(check({file->start, file->end}, offered));
+    if (lacking_.empty()) return {};
+    TRY(taker_.list_needed(std::bind_front(&FileMender::note_needed, this)));
+    note_needed(offered);
+    for (Lacking& file : lacking_) TRY(replace(file));
+    return {};
+  }
+
+ private:
+  struct Lacking {
+    Segments::Extent stretch;
+    std::vector<Lsn> missing;
+    std::vector<Lsn> needed;  // All that may touch it.
+  };
+
+  Result<std::vector<Record>> read_own(std::span<const Lsn> ends, std::vector<Bytes>& answers) const {
+    if (stop_.stop_requested()) return fail(ErrorCode::kStopped, "the resync was stopped");
+    const auto ask_self = [&](ByteView request) { return answer_about_kept(kept_, request, stop_); };
+    return fetch_records(ends, history_, ask_self, answers);
+  }
+
+  Result<> check(Segments::Extent stretch, std::span<const Lsn> offered) {
+    const std::span<const Lsn> wanted = ends_within(offered, stretch.start, stretch.end);
+    if (wanted.empty()) return {};
+    std::vector<Bytes> answers;
+    const std::vector<Record> own = TRY(read_own(wanted, answers));
+    std::vector<Lsn> missing;
+    std::ranges::copy_if(wanted, std::back_inserter(missing),
+                         [&](Lsn end) { return !std::ranges::binary_search(own, end, {}, &Record::end); });
+    if (!missing.empty()) lacking_.push_back({.stretch = stretch, .missing = std::move(missing)});
+    return taker_.adopts_own && !own.empty() ? taker_.adopt(own) : Result<>();
+  }
+
+  void note_needed(std::span<const Lsn> ends) {
+    const auto reach = [](const Lacking& file) { return file.stretch.end + kMostValueRecordBytes; };
+    for (const Lsn end : ends) {
+      for (auto file = std::ranges::upper_bound(lacking_, end, {}, reach);
+           file != lacking_.end() && file->stretch.start < end; ++file)
+        file->needed.push_back(end);
+    }
+  }
+
+  Result<> replace(Lacking& file) const {
+    std::vector<Bytes> answers;
+    const std::vector<Record> fetched = TRY(fetch_records(file.missing, history_, ask_, answers));
+    if (fetched.empty()) return {};
+    std::ranges::sort(file.needed);
+    file.needed.erase(std::ranges::unique(file.needed).begin(), file.needed.end());
+    std::vector<Bytes> own_answers;
+    std::vector<Record> own = TRY(read_own(file.needed, own_answers));
+    std::erase_if(own, [&](const Record& record) { return record.start >= file.stretch.end; });
+    std::vector<Record> all;
+    std::ranges::set_union(own, fetched, std::back_inserter(all), {}, &Record::end, &Record::end);
+    if (all.size() > PackWriter::kMostRecords) return {};
+    TRY(taker_.adopt(fetched));
+    return add_pack(kept_.files(), file.stretch, all);
+  }
+
+  KeptLog& kept_;
+  const History history_;
+  const AskAboutKept& ask_;
+  const KeptTaker& taker_;
+  const std::stop_token stop_;
+  std::vector<Lacking> lacking_;  // In order.
+};
 
 }  // namespace
 
@@ -100,8 +183,8 @@ Result<Bytes> answer_about_kept(KeptLog& kept, ByteView request, const std::stop
   return fail(ErrorCode::kInvalid, "a request for kept records is malformed");
 }
 
-Result<> fetch_kept(Control& control, const AskAboutKept& ask, const NarrowOffer& narrow,
-                    const std::function<Result<>(std::span<const Record>)>& adopt) {
+Result<> fetch_kept(Control& control, const AskAboutKept& ask, const KeptTaker& taker,
+                    const std::stop_token& stop) {
   const ControlState state = control.state();
   KeptFiles& files = control.kept().files();
   TRY(files.begin_keeping());
@@ -109,10 +192,11 @@ Result<> fetch_kept(Control& control, const AskAboutKept& ask, const NarrowOffer
   const std::size_t pack_records =
       std::clamp(TRY(disk_space(files.folder())).total_bytes / 64, 256 * kKiB, 64 * kMiB) /
       kMostValueRecordBytes;
+  const std::lock_guard packing(files.packing_mutex());
   const std::vector<Segments::Extent> gaps = files.gaps_before_log(state.log_start);
-  if (gaps.empty()) return {};
-  const Lsn until = gaps.back().end;
-  for (Lsn asked = gaps.front().start, packed; asked < until;) {
+  const std::vector<SharedRecordFile> own = files.list_kept();
+  const Lsn until = std::max(gaps.empty() ? Lsn() : gaps.back().end, own.empty() ? Lsn() : own.back()->end);
+  for (Lsn asked, packed; asked < until;) {
     std::vector<Lsn> ends =
         ends_in(TRY(ask(with_ends(Bytes(bytes_of(Wanted::kEnds)), std::array{asked, until}))));
     if (ends.empty()) break;
@@ -120,17 +204,18 @@ Result<> fetch_kept(Control& control, const AskAboutKept& ask, const NarrowOffer
         std::ranges::adjacent_find(ends, std::greater_equal()) != ends.end())
       return fail(ErrorCode::kUnavailable, "the source's list of kept records is malformed");
     asked = ends.back();
-    TRY(narrow(ends));
+    TRY(taker.narrow(ends));
+    TRY(FileMender(control, ask, taker, stop).run(ends));
     for (const Segments::Extent gap : gaps) {
-      const std::span within(std::ranges::upper_bound(ends, gap.start),
-                             std::ranges::upper_bound(ends, gap.end));
+      const std::span<const Lsn> within = ends_within(ends, gap.start, gap.end);
       for (std::size_t first = 0; first < within.size(); first += pack_records) {
         std::vector<Bytes> answers;
         const auto some = within.subspan(first, std::min(pack_records, within.size() - first));
         const std::vector<Record> records = TRY(fetch_records(some, state.history, ask, answers));
         if (records.empty()) continue;
-        TRY(adopt(records));
-        TRY(add_pack(files, std::max(gap.start, std::exchange(packed, records.back().end)), records));
+        TRY(taker.adopt(records));
+        const Lsn start = std::max(gap.start, std::exchange(packed, records.back().end));
+        TRY(add_pack(files, {start, packed}, records));
       }
     }
   }

@@ -14,12 +14,19 @@ namespace tideline {
 // Has another node of the same history call answer_about_kept(). Many threads ask at once.
 using AskAboutKept = std::function<Result<Bytes>(ByteView request)>;
 
-// Removes, from the ordered ends of the records on offer, those that are of no use.
-using NarrowOffer = std::function<Result<>(std::vector<Lsn>& ends)>;
+// What the pages of the node that resyncs have to say.
+struct KeptTaker {
+  // Removes, from the ordered ends of the records on offer, those that are of no use.
+  std::function<Result<>(std::vector<Lsn>& ends)> narrow;
+  // As RecordOwner::list_needed().
+  std::function<Result<>(const RecordOwner::Visit&)> list_needed;
+  // Sees verified records on offer, before a pack with them is installed.
+  std::function<Result<>(std::span<const Record>)> adopt;
+  bool adopts_own = false;  // Also those that this node has already.
+};
 
-// Fetches the records from before this node's log that none of its kept files covers. `adopt` sees each
-// pack's verified records before that is installed. The cache must be closed.
-[[nodiscard]] Result<> fetch_kept(Control& control, const AskAboutKept& ask, const NarrowOffer& narrow,
-                                  const std::function<Result<>(std::span<const Record>)>& adopt);
+// Fetches the records from before this node's log that its kept files lack. The cache must be closed.
+[[nodiscard]] Result<> fetch_kept(Control& control, const AskAboutKept& ask, const KeptTaker& taker,
+                                  const std::stop_token& stop);
 
 }  // namespace tideline

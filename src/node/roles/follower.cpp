@@ -28,6 +28,8 @@ constexpr Duration kNamingTime = 2s;
 constexpr Duration kLongestProof = 5s;
 constexpr Duration kDamageCheckGap = 500ms;
 constexpr std::uint64_t kLeastLeadBytes = 64 * kMiB;  // Of the log over replay. Less would leave links idle.
+constexpr std::uint64_t kRoomForEachUnreplayedByte = 8;
+constexpr std::uint64_t kLeastUnreplayedBytes = 2 * kMiB;
 constexpr Duration kTurnGap = 50ms;
 constexpr Duration kLongestCensus = 5min;
 constexpr Duration kLongestStuckReplay = 5s;
@@ -446,7 +448,8 @@ class Follower {
                                .serving = serving,
                                .unread = serving && instance->database().unread()};
         },
-        [this, own_end = storage_.log().end()] { return horizon(own_end); });
+        [this, own_end = storage_.log().end()] { return horizon(own_end); },
+        [this, redo = at_start.state.redo] { return disk_limit(redo); });
     if (outcome) outcome = or_give_up(service_.open_instance());
     parting_.streamed = outcome.has_value();
     if (outcome && std::exchange(cache_is_cold_, false) && worth_surveying(at_start))
@@ -477,6 +480,16 @@ class Follower {
     return std::max(replayed, own_end) + std::max(config_.log_buffer / 2, kLeastLeadBytes);
   }
 
+  // Replay needs room for new pages before any log can go. So missed log must not take the disk ahead of it.
+  Lsn disk_limit(Lsn redo) const {
+    if (storage_.log().end() >= heard_saved_.load())
+      return Lsn::max();  // Replay may be waiting for this flush.
+    const auto instance = service_.replaying.borrow();
+    const Lsn replayed = instance ? instance->replayer().replayed().get() : redo;
+    const std::uint64_t room = storage_.log().disk_room().for_writes.bytes_since(replayed);
+    return replayed + std::max(room / kRoomForEachUnreplayedByte, kLeastUnreplayedBytes);
+  }
+
   // On the receiver's threads.
   Lsn oldest_snapshot(txn::Database& database) {
     if (!serving_) return database.oldest_snapshot();
@@ -487,7 +500,7 @@ class Follower {
   }
 
   Result<> start_stream(const EitherStop& ended, std::function<StandbyReport()> report,
-                        std::function<Lsn()> horizon = {}) {
+                        std::function<Lsn()> horizon = {}, std::function<Lsn()> disk_limit = {}) {
     storage_.enter_timeline();
     standing_.hears_primary_until(now() + config_.failover_timeout);
     standing_.set_following(storage_.log().flushed(), primary_.log_end,
@@ -503,7 +516,8 @@ class Follower {
                                                      links_.repo.tally_keeper().seen_in(turn_.timeline));
                              },
                          .on_lost = [ended = ended.source()](const Error&) { ended.request_stop(); },
-                         .horizon = std::move(horizon)});
+                         .horizon = std::move(horizon),
+                         .disk_limit = std::move(disk_limit)});
   }
 
   void end_stream() {
@@ -636,8 +650,8 @@ class Follower {
   Member leader_;
   PrimaryFacts primary_;  // As of the connection.
   std::atomic<bool> serving_ = false;
-  Lsn heard_saved_;  // This and the next are for the receiver's threads, once those run.
-  PositionTrail saved_trail_{kLongestUsualLag};
+  std::atomic<Lsn> heard_saved_;
+  PositionTrail saved_trail_{kLongestUsualLag};  // For the receiver's threads, once those run.
   bool primary_names_all_ = false;
   bool primary_was_cut_off_ = false;
   bool cache_is_cold_ = service_.instance() == nullptr;  // A warm one is worth more than a copy saves.

@@ -12,6 +12,7 @@
 #include "repo/restore/resume_point.h"
 #include "repo/restore/used_folder.h"
 #include "runtime/fault.h"
+#include "runtime/holes.h"
 #include "runtime/ownership.h"
 #include "runtime/task.h"
 
@@ -56,6 +57,27 @@ bool is_empty_part(const Path& folder) {
   return names && std::ranges::all_of(*names, data_folder::belongs_to_disk);
 }
 
+// What a folder holds is given up before the first page comes, so the pages must fit in its place.
+Result<> require_room_in_place_of(const Path& data_dir, std::uint64_t page_bytes) {
+  const Path pages = data_dir / data_folder::kPages;
+  if (!path_exists(pages)) return {};
+  const File disk = TRY(File::open(pages));
+  std::uint64_t room = TRY(disk_space(pages)).free_bytes;
+  for (const char* part : {data_folder::kPages, data_folder::kLog, data_folder::kPatches}) {
+    if (!path_exists(data_dir / part)) continue;
+    for (const std::string& name : TRY(list_directory(data_dir / part))) {
+      const Result<File> file = File::open(data_dir / part / name);
+      if (file && &file->device() == &disk.device()) room += occupied_bytes(*file);
+    }
+  }
+  if (room >= page_bytes) return {};
+  return fail(
+      ErrorCode::kDiskFull,
+      "the backup's pages take {} MiB, and the disk of {} has room for {} MiB, so that folder was left "
+      "as it is; enlarge the disk, or restore onto another",
+      page_bytes / kMiB + 1, data_dir.string(), room / kMiB);
+}
+
 class Restore {
  public:
   Restore(const std::shared_ptr<Repository>& from, const RestorePlan& plan, Path data_dir,
@@ -70,6 +92,7 @@ class Restore {
   Result<> run() {
     TRY(hold(plan_.needs_from()));
     control_ = TRY(open_restore_folder(data_dir_, options_));
+    if (!is_ours(control_->state())) TRY(require_room_in_place_of(data_dir_, plan_.page_bytes));
     if (control_->state() == ControlState()) TRY(mark_restore_unfinished(*control_, plan_.target));
     for (const BackupInfo& backup : plan_.backups) TRY(pages_.add(backup.id));
     ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, plan_.archive_history, stop_));
