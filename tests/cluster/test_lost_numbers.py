@@ -46,6 +46,23 @@ def test_a_sequence_passes_the_numbers_of_lost_log_that_has_returned(steady_shar
     assert not (shard.dir / "n1/lost-numbers").exists()
 
 
+def test_so_it_does_after_a_rollback_in_between(steady_shard):
+    shard = steady_shard
+    given = write_without_n3_and_crash(shard, NEXT + " FROM setval('payments_id_seq', 5000000000)")
+    accept_the_loss(shard)
+    shutil.rmtree(shard.dir / "n2")
+    shard.run("cluster", "start", "n2")
+    shard.await_state("n2", "standby")
+    shard.primary()
+    shard.run("backup", "create")
+    shard.run("restore-point", "good")
+    done = shard.heard("rollback", "--to-name", "good", "--yes")
+    assert done.returncode == 0, done.stderr
+    shard.run("cluster", "start", "n1")
+    shard.await_state("n1", "standby")
+    assert shard.sql(NEXT, node=shard.primary()) > given
+
+
 @pytest.mark.parametrize("role", ["standby", "primary"])
 def test_a_rewind_of_a_stopped_node_keeps_those_numbers(steady_shard, role):
     shard = steady_shard
