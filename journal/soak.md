@@ -26,7 +26,31 @@ It had the same program and load. **It failed the check that memory levels off,*
 | Any disk | 254 | 262 | 262 | 254 | 254 | 250 |
 
 All other checks passed, and no node was killed. The highest peak is near the first run's 414, so this may be the chance overlap of backups and merges.
-But all three nodes rose, and the cause was not traced. A longer run must tell.
+But all three nodes rose.
+
+## What rises
+
+A third run, on a crowded machine, passed. A preloaded library sampled `mallinfo2` and the mappings at each five seconds' peak. For n1:
+
+| MiB, in the five minutes up to | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|--:|--:|--:|--:|--:|--:|
+| Heap in use, median | 6 | 8 | 8 | 9 | 9 | 9 |
+| Heap that is resident, median | 25 | 34 | 39 | 43 | 44 | 46 |
+| Mapped buffers and cache, median | 114 | 127 | 136 | 125 | 136 | 143 |
+| The same at the highest sample | 280 | 241 | 246 | 290 | 247 | 265 |
+| All memory, the most | 353 | 326 | 331 | 378 | 376 | 389 |
+
+The other two nodes' medians were level from the fifteenth minute. So we found no leak, and two things that add up:
+
+- **Free heap grows by about 20 MiB,** mostly in the first quarter of an hour. Each of 64 heaps may keep a free end of 1 MiB.
+- **A peak is whatever meets a backup.** That maps about ten buffers of 10 MiB. The others vary by 50 MiB or more from peak to peak. In a shorter run one node went from 273 to 342 MiB, which is the second run's quarter, with 15 MiB of heap in use.
+
+The second run itself was not sampled, so this explains it only by likeness. The check compares peaks, and can fail again.
+
+| Tried | Result | Why it was not taken |
+|---|---|---|
+| `malloc_trim` each second, for 10 minutes | 4 to 12 MiB less resident heap | The peaks varied as much |
+| Free ends of 128 KiB, for 17 minutes | 25 MiB of resident heap in place of 43 | The peaks varied as much, and it means more page faults for each large allocation |
 
 ## The bound
 

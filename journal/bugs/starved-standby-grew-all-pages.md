@@ -13,3 +13,5 @@ as the standby's limit, so that a first query on one that hears in time is still
 **Tests.** `test_a_starved_standby_that_nobody_reads_does_not_keep_the_primarys_pages`, `StandbysHold.TheStaleWordOfOneThatNobodyReadsKeepsLittle`. For the reconnection, `test_a_query_on_a_standby_that_is_far_behind_keeps_its_snapshot[changes]`.
 
 **Cost.** The first query in ten seconds, on a standby that hears over half a second late, can get `40001`. The new word is a further value of an old field, which 0.3.0 reads as before.
+
+**What remains** is that hold, without which a first query there could fail. In one run of 0.6.0 the standby fell 383 MiB behind, and the primary's pages grew by 26 MiB.
