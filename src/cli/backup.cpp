@@ -41,6 +41,7 @@ struct BackupFlags {
   bool release = false;
   bool cold = false;
   bool last_is_lost = false;
+  bool second_is_lost = false;
   std::string pin;
   bool dry_run = false;
   TargetFlags target;
@@ -155,12 +156,35 @@ Result<> list(const BackupFlags& flags) {
   return {};
 }
 
+// While it has the pin for a former second, the archive waits for log that the nodes have deleted.
+Result<> require_no_gap_after_unpin(const RepoChoice& choice, repo::Repository& first,
+                                    std::string second_url) {
+  Lsn nodes_have = Lsn::max();
+  for (const auto& [node, status] : choice.ask_nodes("status")) {
+    if (const Json log = status.value("log", Json()); !log.is_null())
+      nodes_have = std::min(nodes_have, TRY(Lsn::parse(log.at("start_lsn").get<std::string>())));
+    // This command's file may still name it.
+    if (status.at("state") == "primary") {
+      const Json second = status.value("second_repo", Json());
+      second_url = second.is_null() ? "" : second.at("url").get<std::string>();
+    }
+  }
+  if (!choice.url.empty()) {  // No node is asked then, but each change of settings begins a timeline.
+    const std::vector<repo::Pulse> pulses = TRY(repo::read_pulses(first, interruption()));
+    nodes_have = pulses.empty() ? Lsn() : pulses.back().history.entries().back().start;
+  }
+  if (TRY(TRY(repo::ArchiveIndex::open_timeline(first, 0, interruption())).end()) >= nodes_have) return {};
+  return repo::require_no_former_second(first, second_url, interruption());
+}
+
 Result<> unpin(const BackupFlags& flags) {
   const Config config = TRY(flags.repo.load());
   const auto repository = TRY(open_repository(config));
   TRY(repository->connect({}));
   const auto id = repo::numbers_in<1>(flags.pin);
   const std::string other = flags.repo.url.empty() ? config.second_repo : "";
+  if (id && repo::Pin{id->front()}.is_for_other() && !flags.repo.second && !flags.second_is_lost)
+    TRY(require_no_gap_after_unpin(flags.repo, *repository, other));
   if (!id || !TRY(repo::release_pin(*repository, id->front(), interruption(), other)))
     return fail(ErrorCode::kNotFound, "there is no pin {}; see `backup list`", printable(flags.pin));
   flags.repo.announce("backup unpin", {{"pin", flags.pin}});
@@ -481,7 +505,9 @@ void add_backup_commands(Command program) {
 
   Command unpinning = backup.add("unpin", "Release a pin, so that expiry may take what it keeps",
                                  {"tideline backup unpin 5f0c2a9e71b3d846 --repo /mnt/backups/ledger"});
-  unpinning.option("PIN", flags.pin, "From `backup list`. A node that still needs it may never become whole");
+  unpinning.option("PIN", flags.pin, "From `backup list`. A node that still needs it may never become whole")
+      .flag("--without-second-repository", flags.second_is_lost,
+            "The former second is gone for good, with the log that only it has");
   flags.repo.add_options(unpinning);
   unpinning.run([&flags] { return unpin(flags); });
 

@@ -49,32 +49,6 @@ def test_a_backup_by_hand_goes_to_the_second_while_the_first_is_away(new_shard, 
         assert not waits
 
 
-@known_issue("the first repository keeps a gap if `second_repo` is removed before it has caught up")
-def test_removing_the_second_early_leaves_no_gap(new_shard, folder):
-    settings = [f"second_repo={folder / 'far'}", "redo_distance=1MiB", "redo_time=200ms"]
-    shard = new_shard().up(standbys=0, settings=settings)
-    shard.sql("CREATE TABLE receipts (body bytea)")
-    shard.run("backup", "create")
-    eventually("the second is begun", (folder / "far/log").exists)
-    (shard.dir / "repo").rename(folder / "away")
-    missed = shard.saved()
-
-    def has_deleted_log():
-        shard.sql("INSERT INTO receipts SELECT gen_random_bytes(1000) FROM generate_series(1, 300)")
-        log = shard.node("n1").get("log")
-        return log and position(log["start_lsn"]) > missed
-
-    eventually("only the second has that log", has_deleted_log)
-    shard.kill("n1")
-    (folder / "away").rename(shard.dir / "repo")
-    with open(shard.dir / "n1.toml", "a") as config:
-        config.write('second_repo = ""\n')
-    shard.run("cluster", "start", "n1")
-    shard.await_archive()
-    with shows_the_bug():
-        assert tideline("restore", "--repo", shard.dir / "repo", "--dry-run", check=False).returncode == 0
-
-
 @known_issue("a copy of whole machines that includes their memory expires the original's backups")
 def test_a_copy_of_machines_with_their_memory_leaves_the_originals_backups(lone_node):
     own = lone_node.json("backup", "create")["id"]

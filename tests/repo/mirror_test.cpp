@@ -31,7 +31,7 @@ class TwoRepositories : public testing::Test {
     options.key = "the second one's own key";
     options.compression_level = 0;
     second = must(Repository::open(options));
-    must(found_second(*first, *second, {}));
+    must(found_second(*first, *second, shard.primary->log->history(), {}));
     start_archiver();
   }
   void start_archiver() {
@@ -223,7 +223,8 @@ TEST_F(TwoRepositories, AnEmptyPlaceIsNotBegunTwice) {
   add_second();
   archiver.reset();
   must(remove_tree(far));
-  EXPECT_THAT(found_second(*first, *second, {}).error().message, HasSubstr("backup init --second"));
+  EXPECT_THAT(found_second(*first, *second, shard.primary->log->history(), {}).error().message,
+              HasSubstr("backup init --second"));
   EXPECT_FALSE(path_exists(far));
 }
 
@@ -309,7 +310,7 @@ TEST_F(TwoRepositories, AnEmptyPlaceIsNotBegunAgainAfterItsPinIsReleased) {
   archiver.reset();
   must(remove_tree(far));
   must(release_pin(*first, must(list_pins(*first, {})).front().id, {}));
-  EXPECT_FALSE(found_second(*first, *second, {}));
+  EXPECT_FALSE(found_second(*first, *second, shard.primary->log->history(), {}));
   EXPECT_FALSE(path_exists(far));
 }
 
@@ -459,10 +460,10 @@ TEST_F(TwoRepositories, APinThatWaitsForANewOtherShowsAndCanBeReleased) {
   Keep keep(1);
   keep.other = shard.root() / kIdentityKey / "in-no-folder";
   const auto away = must(Repository::open({.url = *keep.other, .shard_id = shard.options.shard_id}));
-  EXPECT_FALSE(found_second(*first, *away, {}));
+  EXPECT_FALSE(found_second(*first, *away, shard.primary->log->history(), {}));
   EXPECT_THAT(must(expire(*first, keep, true, {})).removed, IsEmpty());
   unpin();
-  EXPECT_FALSE(found_second(*first, *away, {}));
+  EXPECT_FALSE(found_second(*first, *away, shard.primary->log->history(), {}));
   EXPECT_THAT(ids_of(must(expire(*first, keep, true, {})).removed), ElementsAre("a"));
 }
 

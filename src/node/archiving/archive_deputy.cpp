@@ -4,6 +4,7 @@
 #include "node/config/repo_settings.h"
 #include "repo/archive/archive_index.h"
 #include "repo/runs/run_maker.h"
+#include "repo/upkeep/mirror.h"
 
 namespace tideline {
 namespace {
@@ -32,6 +33,13 @@ Result<> consider(Storage& storage, RepositoryLink& link, WhichRepo which, const
        TRY(TRY(repo::ArchiveIndex::open(*link.second(), log.history(), stop)).end()) < log.start()))
     return fail(ErrorCode::kNotFound, "it lacks the log before {}", log.start());
   return link.repository()->connect_to_write(stop);
+}
+
+repo::OtherArchive other_archive(const RepositoryLink& link, WhichRepo which) {
+  if (which == WhichRepo::kSecond) return {.repository = link.repository(), .seeds = true};
+  return {.repository = link.second(),
+          .require_no_former = std::bind_front(repo::require_no_former_second, std::ref(*link.repository()),
+                                               link.second() ? link.second()->url() : "")};
 }
 
 // Ends only in an error.
@@ -77,7 +85,7 @@ ArchiveWork::ArchiveWork(Storage& storage, Links& links, RepositoryLink& link, W
           leftover_for_archive(storage.log(), *links.others),
           repo::start_making_runs(link.one(which), storage.log().history(), archive_options(links.config),
                                   leftover_for_runs(strain_, *links.others)),
-          {link.other_than(which), which == WhichRepo::kSecond})) {
+          other_archive(link, which))) {
   if (which == WhichRepo::kSecond) copies_.emplace(links, storage.log().history());
   drainer_ = start_task("archive-drain", [this](const std::stop_token& stop) {
     while (wanted_.wait(drained_.get() + 1, kNever, stop)) {

@@ -69,7 +69,8 @@ SecondRepoStatus SecondLead::status() const {
 void SecondLead::run(const std::stop_token& stop) {
   const Duration interval = upkeep_interval(links_.config);
   for (Backoff pause(20ms, interval);;) {
-    const Result<> found = repo::found_second(*links_.repo.repository(), *links_.repo.second(), stop);
+    const Result<> found =
+        repo::found_second(*links_.repo.repository(), *links_.repo.second(), history_, stop);
     {
       const MutexLock lock(mutex_);
       founding_failure_ = found ? "" : found.error().message;

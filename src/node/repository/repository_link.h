@@ -27,9 +27,6 @@ class RepositoryLink {
   [[nodiscard]] const std::shared_ptr<repo::Repository>& one(WhichRepo which) const {
     return which == WhichRepo::kFirst ? repository_ : second_;
   }
-  [[nodiscard]] const std::shared_ptr<repo::Repository>& other_than(WhichRepo which) const {
-    return which == WhichRepo::kFirst ? second_ : repository_;
-  }
   [[nodiscard]] TallyKeeper& tally_keeper() const { return *tally_keeper_; }
   // Fails while the first one hangs for this node, which should then leave its work to another.
   [[nodiscard]] Result<> require_no_hang() const;

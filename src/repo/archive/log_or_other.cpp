@@ -12,6 +12,7 @@ constexpr std::size_t kChunksAhead = 16;  // It must gain on a shard at its peak
 
 Result<Lsn> LogOrOther::start_after(Lsn end, const std::stop_token& stop) const {
   const Lsn own = std::max(end, log_.start());
+  if (own != end && other_.require_no_former) TRY(other_.require_no_former(stop));
   if (!other_.repository || own == end) return own;
   if (end != Lsn()) return end;
   if (!other_.seeds) return own;

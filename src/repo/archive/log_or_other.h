@@ -9,6 +9,8 @@ namespace tideline::repo {
 struct OtherArchive {
   std::shared_ptr<Repository> repository;  // Null if there is none.
   bool seeds = false;  // Whether an empty archive begins with all of that one's log, and not with the node's.
+  // Optional. Fails while log that the node has deleted may be in yet another place.
+  std::function<Result<>(const std::stop_token&)> require_no_former;
 };
 
 // What an archiver reads: the node's log, and where that is deleted, the other repository's. For one thread.

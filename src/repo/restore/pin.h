@@ -22,6 +22,10 @@ struct Pin {
   // Whether it stands for what the shard's other repository lacks.
   [[nodiscard]] bool is_for_other() const;
   [[nodiscard]] bool is_for(const std::string& other_url) const;
+  // Whether it is for one that the shard no longer has. The URL is empty if the shard has no other.
+  [[nodiscard]] bool is_for_former_other(const std::string& other_url) const {
+    return is_for_other() && (other_url.empty() || (!holder.empty() && !is_for(other_url)));
+  }
   // The pin for the other repository stays when it is released, to show that there is such a repository.
   [[nodiscard]] bool is_released() const { return from == Lsn::max(); }
   // As an operator gives it.

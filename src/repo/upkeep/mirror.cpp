@@ -20,6 +20,14 @@ namespace {
 constexpr Duration kLongestRest = 10min;
 constexpr Duration kRestForEachName = 100ms;  // While a backup runs, since a round reads every manifest.
 
+// The pin is all that tells of a former second. No primary changes its settings, so that one has no log of
+// the present timeline.
+Result<> may_pass_pin_on(Repository& first, const Repository& second, const History& history,
+                         const std::stop_token& stop) {
+  if (TRY(TRY(ArchiveIndex::open(first, history, stop)).end()) >= history.entries().back().start) return {};
+  return require_no_former_second(first, second.url(), stop);
+}
+
 // One look at both repositories, and the copies that follow from it.
 class Round {
  public:
@@ -41,6 +49,7 @@ class Round {
     if (end_ == Lsn()) return false;
     TRY(copy_marks());
     const std::optional<Pin> pin = TRY(pin_for_other(source_, target_->url(), stop_));
+    if (!pin) TRY(may_pass_pin_on(source_, *target_, history_, stop_));
     // The target has had its chance at every backup before here. That must outlast a round that is cut short.
     const Lsn passed = pin ? std::min(pin->from, newest_shared_start()) : Lsn();
     const bool is_released = pin && pin->is_released();
@@ -285,7 +294,8 @@ class Round {
   Result<> trouble_;
 };
 
-Result<> find_or_begin(Repository& first, Repository& second, const std::stop_token& stop) {
+Result<> find_or_begin(Repository& first, Repository& second, const History& history,
+                       const std::stop_token& stop) {
   const Result<> found = second.connect(stop);
   if (found || found.error().code != ErrorCode::kNotFound) return found;
   const auto may_be_for_it = [&](const Pin& pin) {
@@ -297,6 +307,7 @@ Result<> find_or_begin(Repository& first, Repository& second, const std::stop_to
   }
   TRY(require_key_for_new_second(first.is_encrypted(), second.is_encrypted()));
   TRY(first.connect_to_write(stop));
+  TRY(may_pass_pin_on(first, second, history, stop));
   TRY(second.create(stop));
   return move_pin_for_other(first, Lsn(), second.url(), stop);
 }
@@ -331,6 +342,19 @@ Result<> require_paired(Repository& second, const std::string& first_url, const 
   return {};
 }
 
+Result<> require_no_former_second(Repository& first, const std::string& second_url,
+                                  const std::stop_token& stop) {
+  for (const Pin& pin : TRY(list_pins(first, stop))) {
+    if (!pin.is_for_former_other(second_url)) continue;
+    return fail(ErrorCode::kConflict,
+                "{} may still need log from {}. Make that the `second_repo` again until it has caught up. If "
+                "that is gone for good, accept a gap with `tideline backup unpin {} "
+                "--without-second-repository`, and take a backup",
+                first.url(), pin.holder.empty() ? "its former second" : pin.holder, pin.name());
+  }
+  return {};
+}
+
 Result<> require_key_for_new_second(bool first_has_key, bool second_has_key) {
   if (!first_has_key || second_has_key) return {};
   return fail(ErrorCode::kInvalid,
@@ -338,8 +362,9 @@ Result<> require_key_for_new_second(bool first_has_key, bool second_has_key) {
               "-hex 32`, and name its file in second_repo_key_file");
 }
 
-Result<> found_second(Repository& first, Repository& second, const std::stop_token& stop) {
-  Result<> found = find_or_begin(first, second, stop);
+Result<> found_second(Repository& first, Repository& second, const History& history,
+                      const std::stop_token& stop) {
+  Result<> found = find_or_begin(first, second, history, stop);
   if (!found) (void)await_other(first, second.url(), stop);  // The caller tries again.
   return found;
 }

@@ -43,11 +43,17 @@ class Mirror {
 [[nodiscard]] Result<> require_paired(Repository& second, const std::string& first_url,
                                       const std::stop_token& stop);
 
+// For a first repository that is behind. kConflict while it holds a pin for another second than the shard's,
+// which may have none: the nodes may have deleted log because that one had it.
+[[nodiscard]] Result<> require_no_former_second(Repository& first, const std::string& second_url,
+                                                const std::stop_token& stop);
+
 // For a second that is to be begun. One that exists may be plain, since it may have been the first.
 [[nodiscard]] Result<> require_key_for_new_second(bool first_has_key, bool second_has_key);
 
 // Begins the second repository, unless the first shows that it was begun before: an unmounted disk must not
 // become a new one.
-[[nodiscard]] Result<> found_second(Repository& first, Repository& second, const std::stop_token& stop);
+[[nodiscard]] Result<> found_second(Repository& first, Repository& second, const History& history,
+                                    const std::stop_token& stop);
 
 }  // namespace tideline::repo
