@@ -84,6 +84,9 @@ void print_table(const repo::Inspection& seen) {
     } else if (backup.abandoned_by(seen.overview.history)) {
       fmt::print("{}: its history was given up; it restores with --timeline {}\n", backup.id,
                  backup.timeline.number);
+    } else if (const auto end = repo::pinned_log_end(backup, seen.pins, seen.overview.history)) {
+      fmt::print("{0}: its log is pinned up to {1}; it restores that far, with --backup {0}\n", backup.id,
+                 std::min(*end, seen.overview.archive_end));
     } else if (backup.outlives_log) {
       fmt::print("{0}: outlives the log; {1}it restores to its end mark, with --backup {0}\n", backup.id,
                  seen.is_cold(backup) ? "once fetched back from cold storage, " : "");

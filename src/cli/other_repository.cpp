@@ -80,8 +80,7 @@ Result<repo::RestorePlan> plan_beside(const Config& other, repo::Repository& rep
         fmt::format("{} may know of later commits or of a rollback, and cannot be read: {}", other.repo,
                     read.error().message));
   }
-  const repo::BackupInfo last = plan.backups.empty() ? repo::BackupInfo() : plan.backups.back();
-  if (theirs.end == Lsn() || (to_end && last.outlives_log && last.id == target.backup)) return plan;
+  if (theirs.end == Lsn() || plan.later_log_expired) return plan;
 
   const Lsn fork = theirs.history.fork_from(plan.archive_history);
   const Timeline own = plan.archive_history.newest();

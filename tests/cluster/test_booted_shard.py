@@ -1,6 +1,6 @@
 """A shard whose machines have all booted may be a copy, and so spares the backups from before."""
 
-from harness import STEADY, Payments, eventually
+from harness import STEADY, Payments, eventually, position
 from test_second_repository import COUNT, complete, pay
 
 EXPIRE = ("backup", "expire", "--keep", 1, "--grace", "0s")
@@ -51,3 +51,27 @@ def test_machines_that_boot_in_turn_and_nodes_that_restart_pin_nothing(new_shard
         newest = shard.json("backup", "create", "--from", "n2")["id"]
     shard.run(*EXPIRE)
     assert complete(shard) == [newest]
+
+
+def test_a_pinned_backup_restores_with_its_pinned_log(lone_node, run_dir):
+    own = lone_node.json("backup", "create")
+    lone_node.sql("CREATE TABLE later (id int)")
+    goal = lone_node.saved()
+    lone_node.await_archive()
+    await_stored_count(lone_node, "n1")
+    lone_node.down()
+    lose_memory(run_dir, "n1")
+    lone_node.run("cluster", "up")
+    for number in range(3):
+        lone_node.sql(f"CREATE TABLE expires_{number} (id int)")
+        lone_node.await_archive()
+    lone_node.run("backup", "create")
+    lone_node.run(*EXPIRE)
+    for timeline in (["--timeline", 1], []):
+        plan = lone_node.json("restore", "--dry-run", *timeline, "--backup", own["id"])
+        assert position(plan["target_lsn"]) >= goal
+
+    def is_listed(span):
+        return position(span["from_lsn"]) <= position(own["end_lsn"]) and position(span["to_lsn"]) >= goal
+
+    eventually("status has that span", lambda: any(map(is_listed, lone_node.status()["restorable_ranges"])))

@@ -60,22 +60,3 @@ def test_a_copy_of_machines_with_their_memory_leaves_the_originals_backups(lone_
     left = [backup["id"] for backup in lone_node.json("backup", "list")]
     with shows_the_bug():
         assert own in left
-
-
-@known_issue("a pinned backup passes for one whose log has expired, so naming it restores only to its end")
-def test_a_pinned_backup_restores_with_its_pinned_log(lone_node, run_dir):
-    own = lone_node.json("backup", "create")["id"]
-    lone_node.sql("CREATE TABLE later (id int)")
-    goal = lone_node.saved()
-    lone_node.await_archive()
-    tally, seen = lone_node.dir / "n1/repository-tally", set()
-    eventually("it has stored a count", lambda: seen.add(tally.read_bytes()) or len(seen) > 1)
-    lone_node.down()
-    for file in run_dir.glob("*-n1-*"):
-        file.unlink()
-    lone_node.run("cluster", "up")
-    lone_node.run("backup", "create")
-    lone_node.run("backup", "expire", "--keep", 1, "--grace", "0s")
-    plan = lone_node.json("restore", "--dry-run", "--timeline", 1, "--backup", own)
-    with shows_the_bug():
-        assert position(plan["target_lsn"]) >= goal

@@ -513,6 +513,34 @@ TEST_F(TwoRepositories, BothSpareAPossibleOriginalAndExpireTheRest) {
     EXPECT_THAT(ids_of(must(expire(*repository, 1, false, {})).removed), ElementsAre("a"));
 }
 
+TEST_F(TwoRepositories, PinnedLogIsListedAndSearchedButNotWhatALaterPinCameTooLateFor) {
+  take(shard, "a");
+  shard.commit_many(5);
+  shard.archive_all();
+  const Lsn last = shard.commit_many(5);
+  shard.archive_all();
+  const auto boot = [&] {
+    restart();
+    must(pin_for_original(*first, shard.primary->log->history().newest().number, {}));
+    shard.commit_many(1);
+    shard.archive_all();
+    return shard.primary->log->history().entries().back().start;
+  };
+  const Lsn pinned_end = boot();
+  for (const char* id : {"b", "c", "d"}) take(shard, id);
+  EXPECT_GT(must(expire(*first, 1, false, {})).log_objects_removed, 0U);
+  boot();
+  const Inspection seen = must(Inspector().look(*first, Lsn(), 1000, {}));
+  EXPECT_THAT(seen.losses.describe(), IsEmpty());
+  EXPECT_EQ(seen.seen_restorable().at(0).to, pinned_end);
+  EXPECT_EQ(must(plan_restore(*first, {.backup = "a"}, {})).target, pinned_end);
+
+  ArchiveIndex archive = must(ArchiveIndex::open_timeline(*first, 0, {}));
+  must(first->remove(must(archive.covering(Lsn(last.offset() - 1))).value().key, {}));
+  EXPECT_FALSE(must(Inspector().look(*first, Lsn(), 1000, {})).losses.gaps.empty());
+  EXPECT_FALSE(plan_restore(*first, {.backup = "a"}, {}));
+}
+
 TEST_F(TwoRepositories, TheFirstLogOfAPossibleOriginalMakesNoFalseGap) {
   const Lsn last = shard.commit_many(5);
   shard.archive_all();

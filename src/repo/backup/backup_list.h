@@ -37,6 +37,8 @@ struct BackupInfo {
   bool may_be_cold = false;      // So is every backup that builds on it.
   bool moved_away = false;       // Only its marks tell of it; see kept_marks.h.
   bool said_to_be_cold = false;  // By an operator. Nothing else tells a move from a loss.
+  // When expiry passed it, a pin held the log of the timelines before this one; see pinned_log_end().
+  std::uint64_t log_pinned_before = 0;
 
   [[nodiscard]] bool is_lost() const { return moved_away && !said_to_be_cold; }
   // kCorrupt if it is moved away. That says_cold() unless it is lost.

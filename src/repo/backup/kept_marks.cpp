@@ -12,6 +12,7 @@ namespace {
 
 constexpr const char* kKeptFolder = "kept";
 constexpr std::size_t kNumbersLength = 2 * 16 + 1;
+constexpr std::uint64_t kKindOfPinnedLog = 0x1'0000'0000;  // Plus the timeline.
 
 // All that the list shows.
 Outcome manifest_for(const BackupInfo& backup) {
@@ -34,7 +35,13 @@ struct MarkName {
   [[nodiscard]] bool outlives_log() const {
     return is(KeptMark::kOutlivesLog) || is(KeptMark::kWillOutliveLog);
   }
+  [[nodiscard]] std::uint64_t log_pinned_before() const { return kind - std::min(kind, kKindOfPinnedLog); }
 };
+
+std::string key_of_kind(std::uint64_t kind, const BackupInfo& backup) {
+  return fmt::format("{}/{}-{}", kKeptFolder, numbered_name<2>({backup.start.value_or(Lsn()).offset(), kind}),
+                     backup.id);
+}
 
 std::optional<MarkName> parse(std::string_view name) {
   const auto numbers = numbers_in<2>(name.substr(0, kNumbersLength));
@@ -103,9 +110,12 @@ Result<> drop_those_that_0_5_expired(Repository& repository, std::vector<BackupI
 }  // namespace
 
 std::string key_of(KeptMark mark, const BackupInfo& backup) {
-  return fmt::format("{}/{}-{}", kKeptFolder,
-                     numbered_name<2>({backup.start.value_or(Lsn()).offset(), std::to_underlying(mark)}),
-                     backup.id);
+  return key_of_kind(std::to_underlying(mark), backup);
+}
+
+Result<> mark_pinned_log(Repository& repository, const BackupInfo& backup, const std::stop_token& stop) {
+  if (backup.log_pinned_before == 0) return {};
+  return repository.put(key_of_kind(kKindOfPinnedLog + backup.log_pinned_before, backup), {}, stop);
 }
 
 Result<> store_mark(Repository& repository, KeptMark mark, const BackupInfo& backup,
@@ -137,7 +147,7 @@ std::vector<std::string> spent_marks(const std::vector<std::string>& names,
   std::vector<std::string> keys;
   for (const std::string& name : names) {
     const std::optional<MarkName> mark = parse(name);
-    if (mark && (mark->outlives_log() || mark->is(KeptMark::kCold)) &&
+    if (mark && (mark->outlives_log() || mark->is(KeptMark::kCold) || mark->log_pinned_before() != 0) &&
         std::ranges::count(backups, mark->id, &BackupInfo::id) == 0)
       keys.push_back(fmt::format("{}/{}", kKeptFolder, name));
   }
@@ -162,6 +172,7 @@ Result<> apply_marks(Repository& repository, std::vector<BackupInfo>& backups, c
     if (was_complete && is_unknown) TRY(recall(repository, name, *backup, stop));
     backup->kept_by_hand |= mark->is(KeptMark::kByHand);
     backup->outlives_log |= mark->outlives_log();
+    backup->log_pinned_before = std::max(backup->log_pinned_before, mark->log_pinned_before());
     backup->said_to_be_cold |= mark->is(KeptMark::kCold);
   }
   TRY(drop_those_that_0_5_expired(repository, backups, names, stop));

@@ -20,6 +20,9 @@ enum class KeptMark : std::uint8_t {
 // For a backup that lists as complete. It may be repeated.
 [[nodiscard]] Result<> store_mark(Repository& repository, KeptMark mark, const BackupInfo& backup,
                                   const std::stop_token& stop);
+// Stores BackupInfo::log_pinned_before. It may be repeated.
+[[nodiscard]] Result<> mark_pinned_log(Repository& repository, const BackupInfo& backup,
+                                       const std::stop_token& stop);
 [[nodiscard]] Result<> remove_mark(Repository& repository, KeptMark mark, const BackupInfo& backup,
                                    const std::stop_token& stop);
 // For list_backups().

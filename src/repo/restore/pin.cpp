@@ -77,6 +77,26 @@ bool Pin::is_for(const std::string& other_url) const {
   return is_for_other() && holder == holder_for(other_url);
 }
 
+Lsn end_before_timeline(std::uint64_t number, const History& history) {
+  for (const auto& [timeline, start] : history.entries()) {
+    if (timeline.number >= number) return start;
+  }
+  return Lsn::max();
+}
+
+// A pin that came after that expiry was too late for the log in between.
+std::optional<Lsn> pinned_log_end(const BackupInfo& backup, const std::vector<Pin>& pins,
+                                  const History& history) {
+  std::uint64_t before = 0;
+  for (const Pin& pin : pins) {
+    if (pin.timeline_in_doubt() <= backup.log_pinned_before)
+      before = std::max(before, pin.timeline_in_doubt());
+  }
+  if (!backup.outlives_log || !backup.restorable_on(history) || backup.timeline.number >= before)
+    return std::nullopt;
+  return end_before_timeline(before, history);
+}
+
 Result<std::vector<Pin>> named_pins(Repository& repository, const std::stop_token& stop) {
   std::vector<Pin> pins = TRY(current_pins(repository, stop));
   std::erase_if(pins, std::mem_fn(&Pin::is_released));

@@ -33,6 +33,12 @@ struct Pin {
   [[nodiscard]] std::string describe() const;
 };
 
+// Where the timelines before that number end. Lsn::max() if the history has no later one.
+[[nodiscard]] Lsn end_before_timeline(std::uint64_t number, const History& history);
+// For a backup that outlives the log: how far its later log stays all the same, for a possible original.
+[[nodiscard]] std::optional<Lsn> pinned_log_end(const BackupInfo& backup, const std::vector<Pin>& pins,
+                                                const History& history);
+
 // `id` is the caller's, from random_id(). It may be repeated. kConflict if a backup has just expired.
 [[nodiscard]] Result<> place_pin(Repository& repository, const PastMoment& moment, std::uint64_t id,
                                  std::string_view holder, const std::stop_token& stop);

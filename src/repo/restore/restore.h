@@ -34,6 +34,7 @@ struct RestorePlan {
   std::uint64_t page_bytes = 0;
   std::vector<std::string> warnings;
   bool beside_inexact_backups = false;  // A folder that came from one may hold old pages that look right.
+  bool later_log_expired = false;       // So the target is short of the archive's end, though none was given.
 
   [[nodiscard]] Lsn needs_from() const {
     return backups.empty() ? Lsn() : backups.front().start.value_or(Lsn());

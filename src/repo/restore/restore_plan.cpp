@@ -5,6 +5,7 @@
 #include "repo/backup/verify_record.h"
 #include "repo/restore/abandoned.h"
 #include "repo/restore/end_witnesses.h"
+#include "repo/restore/pin.h"
 #include "repo/restore/restore.h"
 
 namespace tideline::repo {
@@ -42,12 +43,11 @@ class Planner {
                                                      quick_ ? kBatchesInAQuickPlan : kAnyNumber);
     if (!seen_whole && seen_whole.error().code == ErrorCode::kCorrupt) {
       if (const BackupInfo* last = plan_.backups.empty() ? nullptr : &plan_.backups.back();
-          last != nullptr && last->outlives_log && last->end < plan_.target) {
-        return fail(
-            ErrorCode::kInvalid,
-            "the log up to {0} has expired. Backup {1} outlives it, and restores to its end mark, {2}: "
-            "give --backup {1} and no target",
-            plan_.target, last->id, last->end);
+          last != nullptr && last->outlives_log && TRY(last_position_of(*last)) < plan_.target) {
+        return fail(ErrorCode::kInvalid,
+                    "the log up to {0} has expired. Backup {1} outlives it, and restores up to {2}: "
+                    "give --backup {1} and no target",
+                    plan_.target, last->id, TRY(last_position_of(*last)));
       }
       return fail(ErrorCode::kCorrupt,
                   "{}; put it back, or restore to a position before the gap with --to-lsn",
@@ -63,6 +63,13 @@ class Planner {
 
  private:
   bool usable(const BackupInfo& backup) const { return backup.restorable_on(archive_.history()); }
+
+  Result<std::optional<Lsn>> pinned_end_of(const BackupInfo& backup) const {
+    return pinned_log_end(backup, TRY(named_pins(repository_, stop_)), archive_.history());
+  }
+  Result<Lsn> last_position_of(const BackupInfo& backup) const {
+    return TRY(pinned_end_of(backup)).value_or(backup.end);
+  }
 
   Result<Lsn> resolve() {
     return target_.lsn             ? resolve_position(*target_.lsn)
@@ -144,12 +151,28 @@ class Planner {
     return log_.restore_point(name);
   }
 
+  // For a backup that outlives the log. Nothing if none of this history's later log has expired.
+  Result<std::optional<Lsn>> end_of_remaining_log(const BackupInfo& backup) {
+    const std::optional<Lsn> pinned = TRY(pinned_end_of(backup));
+    if (!pinned) {
+      plan_.warnings.push_back(
+          fmt::format("backup {} outlives the log, so the target is its end mark", backup.id));
+      return backup.end;
+    }
+    const Lsn cut = std::min(end_, TRY(archive_.expired_before()));
+    if (TRY(archive_.reach(*pinned, cut)) >= cut) return std::nullopt;
+    plan_.warnings.push_back(fmt::format(
+        "the target is the end of the log that is pinned with backup {}; later log has expired", backup.id));
+    return pinned;
+  }
+
   Result<Lsn> resolve_end() {
     if (const auto named = std::ranges::find(backups_, target_.backup, &BackupInfo::id);
         named != backups_.end() && named->outlives_log && named->end != Lsn()) {
-      plan_.warnings.push_back(
-          fmt::format("backup {} outlives the log, so the target is its end mark", named->id));
-      return named->end;
+      if (const std::optional<Lsn> end = TRY(end_of_remaining_log(*named))) {
+        plan_.later_log_expired = true;
+        return *end;
+      }
     }
     // A complete backup proves that the archive once reached its end mark.
     Lsn end = end_;

@@ -8,6 +8,7 @@
 #include "repo/backup/own_objects.h"
 #include "repo/restore/end_witnesses.h"
 #include "repo/restore/incremental_check.h"
+#include "repo/restore/pin.h"
 #include "repo/restore/reader_lease.h"
 #include "repo/restore/run_check.h"
 #include "repo/runs/run.h"
@@ -227,6 +228,7 @@ class Verifier {
       from = std::min(from, backup.start.value_or(Lsn()));
       to = std::max(to, backup.end);
     }
+    TRY(check_pinned_log(backups, archive));
     // Of an abandoned history, a second repository may have been given only such a backup's own log.
     const auto named = std::ranges::find(backups, request_.target.backup, &BackupInfo::id);
     if (request_.target.timeline.number != 0 && named != backups.end() && named->outlives_log) return {};
@@ -247,6 +249,17 @@ class Verifier {
       const Lsn resumes = next ? next->start : to;
       TRY(note_unless_expired(archive.require(from, to), resumes));
       from = resumes;
+    }
+    return {};
+  }
+
+  Result<> check_pinned_log(const std::vector<BackupInfo>& backups, ArchiveIndex& archive) {
+    const std::vector<Pin> pins = TRY(named_pins(*repository_, stop_));
+    for (Lsn checked; const BackupInfo& backup : backups) {
+      const std::optional<Lsn> end = pinned_log_end(backup, pins, archive.history());
+      if (!end || *end <= checked) continue;
+      TRY(note(archive.require(std::max(checked, backup.end), std::min(*end, TRY(archive.end())))));
+      checked = *end;
     }
     return {};
   }

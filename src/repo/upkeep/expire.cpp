@@ -261,7 +261,8 @@ class Expirer {
   Result<> mark_those_that_outlive_log() {
     if (dry_run_) return {};
     for (const BackupInfo& backup : std::exchange(unmarked_, {})) {
-      Result<> marked = store_mark(repository_, KeptMark::kOutlivesLog, backup, stop_);
+      Result<> marked = mark_pinned_log(repository_, backup, stop_);
+      if (marked) marked = store_mark(repository_, KeptMark::kOutlivesLog, backup, stop_);
       if (marked) marked = store_mark(repository_, KeptMark::kWillOutliveLog, backup, stop_);
       if (!lacks_room(marked)) TRY(marked);
       if (!marked) unmarked_.push_back(backup);
@@ -353,8 +354,13 @@ class Expirer {
     for (BackupInfo& backup : expiry_.kept) {
       if (backup.end == Lsn() || replay_start_of(backup, backups) >= expiry_.log_kept_from) continue;
       own_logs_.push_back({replay_start_of(backup, backups), backup.end});
-      if (!std::exchange(backup.outlives_log, true)) unmarked_.push_back(backup);
+      if (std::exchange(backup.outlives_log, true)) continue;
+      if (backup.timeline.number < first_own_timeline_) backup.log_pinned_before = first_own_timeline_;
+      unmarked_.push_back(backup);
     }
+    // A later timeline may have archived the last of that log.
+    if (first_own_timeline_ != 0)
+      own_logs_.push_back({Lsn(), end_before_timeline(first_own_timeline_, history_)});
     return {};
   }
 

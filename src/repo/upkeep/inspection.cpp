@@ -82,9 +82,9 @@ bool Inspection::is_cold(const BackupInfo& backup) const {
 
 std::vector<Inspection::Range> Inspection::restorable() const {
   std::vector<Range> reached;
-  const auto replay = [&](Lsn start, Lsn end_mark) {
+  const auto replay = [&](Lsn start, Lsn end_mark, Lsn limit = Lsn::max()) {
     const auto gap = std::ranges::upper_bound(losses.gaps, start, {}, &Gap::to);
-    const Lsn to = std::min(overview.archive_end, gap == losses.gaps.end() ? Lsn::max() : gap->from);
+    const Lsn to = std::min({overview.archive_end, limit, gap == losses.gaps.end() ? Lsn::max() : gap->from});
     if (to >= end_mark && to > Lsn()) reached.push_back({end_mark, to});
   };
   if (overview.from_beginning) replay(Lsn(), Lsn());
@@ -93,8 +93,10 @@ std::vector<Inspection::Range> Inspection::restorable() const {
   for (std::size_t known = 0; std::exchange(known, whole.size()) < whole.size();) {
     for (const BackupInfo& backup : overview.backups) {
       if (!backup.restorable_on(overview.history) || losses.backups.contains(backup.id)) continue;
-      if (whole.contains(backup.parent) && whole.insert(backup.id).second && !backup.outlives_log)
-        replay(replay_start_of(backup, overview.backups), backup.end);
+      if (!whole.contains(backup.parent) || !whole.insert(backup.id).second) continue;
+      const std::optional<Lsn> pinned = pinned_log_end(backup, pins, overview.history);
+      if (!backup.outlives_log || (pinned && !is_cold(backup)))
+        replay(replay_start_of(backup, overview.backups), backup.end, pinned.value_or(Lsn::max()));
     }
   }
   std::ranges::sort(reached, {}, &Range::from);
@@ -107,7 +109,7 @@ std::vector<Inspection::Range> Inspection::restorable() const {
 }
 
 std::vector<Inspection::Range> Inspection::seen_restorable() const {
-  Inspection at_worst{.overview = overview, .losses = losses};
+  Inspection at_worst{.overview = overview, .losses = losses, .pins = pins, .cold = cold};
   std::vector<Gap>& gaps = at_worst.losses.gaps;
   for (const auto& [from, to] : coverage.unseen_log) {
     forget_between(gaps, from, to);
@@ -149,6 +151,7 @@ Result<Inspection> Inspector::look(Repository& repository, Lsn archived, std::in
     found_.pins = TRY(list_pins(repository, stop));
     return {};
   }));
+  note_needed_log();
   Lsn end = std::max(archived, found_.overview.archive_end);
   for (const BackupInfo& backup : found_.overview.backups) {
     if (backup.restorable_on(found_.overview.history)) end = std::max(end, backup.end);
@@ -164,7 +167,11 @@ Result<Inspection> Inspector::look(Repository& repository, Lsn archived, std::in
   const Result<> patrolled = patrol(repository, end, enough, ended.get_token());
   if (stop.stop_requested() || !ended.stop_requested()) TRY(patrolled);
   // Expiry marks what it is about to take.
-  if (!found_.losses.empty() && found_.losses != before) TRY(survey(repository, stop));
+  if (!found_.losses.empty() && found_.losses != before) {
+    TRY(survey(repository, stop));
+    found_.pins = TRY(list_pins(repository, stop));
+    note_needed_log();
+  }
   TRY(time_ranges(repository, stop));
   return found_;
 }
@@ -194,14 +201,27 @@ Result<> Inspector::survey(Repository& repository, const std::stop_token& stop) 
   Losses& losses = found_.losses;
   std::erase_if(losses.backups, [&](const auto& loss) { return !is_complete(loss.first); });
   std::erase_if(found_.coverage.seen_backups, std::not_fn(is_complete));
-  found_.log_needed_from = seen.from_beginning ? Lsn() : Lsn::max();
   for (const BackupInfo& backup : seen.backups) {
     if (backup.damaged) losses.backups[backup.id] = backup.failure;
-    if (backup.restorable_on(seen.history) && !backup.outlives_log)
-      found_.log_needed_from = std::min(found_.log_needed_from, *backup.start);
   }
-  forget_between(losses.gaps, Lsn(), found_.log_needed_from);
   return {};
+}
+
+void Inspector::note_needed_log() {
+  const Overview& seen = found_.overview;
+  std::vector<Inspection::Range> unneeded = {{Lsn(), Lsn::max()}};
+  found_.log_needed_from = Lsn::max();
+  const auto need = [&](Lsn from, Lsn to) {
+    found_.log_needed_from = std::min(found_.log_needed_from, from);
+    forget_between(unneeded, from, to);
+  };
+  if (seen.from_beginning) need(Lsn(), Lsn::max());
+  for (const BackupInfo& backup : seen.backups) {
+    if (backup.restorable_on(seen.history) && !backup.outlives_log) need(*backup.start, Lsn::max());
+    if (const auto end = pinned_log_end(backup, found_.pins, seen.history)) need(*backup.start, *end);
+  }
+  for (const auto& [from, to] : unneeded) forget_between(found_.losses.gaps, from, to);
+  unneeded_log_ = std::move(unneeded);
 }
 
 // Newest first.
@@ -296,6 +316,7 @@ Result<> Inspector::check_log(ArchiveIndex& archive, Lsn from, Lsn to) {
   std::vector<Gap>& gaps = found_.losses.gaps;
   forget_between(gaps, from, to);
   gaps.insert(gaps.end(), found.begin(), found.end());
+  for (const Inspection::Range& unneeded : unneeded_log_) forget_between(gaps, unneeded.from, unneeded.to);
   tidy(gaps);
   found_.coverage.note_seen(from, to);
   return {};

@@ -86,6 +86,7 @@ class Inspector {
   };
 
   Result<> survey(Repository& repository, const std::stop_token& stop);
+  void note_needed_log();
   Result<std::vector<Part>> parts_up_to(Lsn end, ArchiveIndex& archive) const;
   Result<> patrol(Repository& repository, Lsn end, Duration enough, const std::stop_token& stop);
   Result<> check_new_backups(Repository& repository, ArchiveIndex& archive, const std::vector<Part>& parts,
@@ -95,6 +96,7 @@ class Inspector {
   Result<> check_backup(Repository& repository, const std::string& id, const std::stop_token& stop);
 
   Inspection found_;
+  std::vector<Inspection::Range> unneeded_log_;  // Some may lie between pinned log and the rest.
   std::optional<Lsn> last_end_;
   std::optional<Part> last_part_;  // Of the share.
   WallTime round_began_ = wall_now();
