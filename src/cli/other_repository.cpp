@@ -7,6 +7,8 @@
 #include "node/common/time_limit.h"
 #include "node/config/repo_settings.h"
 #include "repo/archive/claim.h"
+#include "repo/archive/named_end.h"
+#include "repo/restore/pin.h"
 #include "repo/upkeep/mirror.h"
 #include "shard/losses.h"
 
@@ -23,15 +25,48 @@ Result<ArchivedLog> log_in(repo::Repository& repository, const std::stop_token& 
   return ArchivedLog{archive.history(), end};
 }
 
-// Empty if it goes with another repository, as that of a copy's original does.
-Result<ArchivedLog> log_in_other(const Config& other, const std::string& own_url) {
+// What the other repository shows. If its log cannot be read, its names may still be.
+struct OtherLog {
+  std::string url;
+  Result<ArchivedLog> log;
+  repo::NamedEnd named;
+};
+
+OtherLog look_into(const Config& config, bool is_configured, repo::Repository& own) {
   const TimeLimit limit(kPatienceForOther, interruption());
-  const auto repository = TRY(repo::Repository::open(repository_options(other)));
-  TRY(repository->connect(limit.token()));
-  if (const Result<> paired = repo::require_paired(*repository, own_url, limit.token());
-      !paired && paired.error().code == ErrorCode::kConflict)
-    return ArchivedLog();
-  return log_in(*repository, limit.token());
+  const auto opened = repo::Repository::open(repository_options(config));
+  if (!opened) return {config.repo, fail(opened.error())};
+  repo::Repository& other = **opened;
+  const Result<std::string> shard_id = other.read_shard_id(limit.token());
+  if (shard_id && own.read_shard_id(limit.token()).value_or(*shard_id) != *shard_id) return {};
+  OtherLog found{config.repo};
+  found.log = [&]() -> Result<ArchivedLog> {
+    TRY(other.connect(limit.token()));
+    const Result<> paired = repo::require_paired(other, own.url(), limit.token());
+    if (paired || paired.error().code != ErrorCode::kConflict) return log_in(other, limit.token());
+    if (is_configured) return ArchivedLog();  // A copy of the shard may name its original's.
+    return fail(ErrorCode::kConflict, "it goes with another place, of which this may be a copy");
+  }();
+  if (!found.log && shard_id)
+    found.named = repo::named_end(other.store(), limit.token()).value_or(found.named);
+  return found;
+}
+
+Result<OtherLog> look_into_pinned(Config config, repo::Repository& own) {
+  TRY(own.connect(interruption()));
+  for (const repo::Pin& pin : TRY(repo::list_pins(own, interruption()))) {
+    config.repo = pin.url_of_other();
+    if (!config.repo.empty()) return look_into(config, false, own);
+  }
+  return OtherLog();
+}
+
+std::unexpected<Error> goes_further(const std::string& other, Lsn reached, const std::string& own,
+                                    Lsn target) {
+  return fail(ErrorCode::kConflict,
+              "{0} has the log up to {1}, but {2} only up to {3}. Restore from the former, or take what the "
+              "latter has with --to-lsn {3}",
+              other, reached, own, target);
 }
 
 // What that log shows of a timeline that was asked for. Empty if it is no part of its history.
@@ -67,35 +102,46 @@ Result<> claim_second(const Config& config, const std::string& shard_id, const H
   return repo::claim(*second, history, stop);
 }
 
-Result<repo::RestorePlan> plan_beside(const Config& other, repo::Repository& repository,
-                                      const repo::RestoreTarget& target, repo::Planning planning) {
-  const Result<ArchivedLog> read = log_in_other(other, repository.url());
+Result<repo::RestorePlan> plan_beside(const Config& own, const std::optional<Config>& other,
+                                      repo::Repository& repository, const repo::RestoreTarget& target,
+                                      repo::Planning planning) {
+  const auto [url, read, named] =
+      other ? look_into(*other, true, repository) : TRY(look_into_pinned(own, repository));
   const ArchivedLog theirs = part_for(target.timeline, read.value_or(ArchivedLog()));
   const bool to_end = !target.lsn && !target.time && !target.name && !target.before_commit;
-  if (to_end && theirs.end != Lsn())
-    TRY(await_log(repository, theirs.end, upkeep_interval(other) + kLongestUpload));
+  const bool names_count =
+      to_end && (target.timeline.number == 0 || target.timeline.number == named.timeline.number);
+  if (const Lsn end = std::max(theirs.end, names_count ? named.position : Lsn()); to_end && end != Lsn())
+    TRY(await_log(repository, end, upkeep_interval(own) + kLongestUpload));
   repo::RestorePlan plan = TRY(repo::plan_restore(repository, target, {}, planning));
-  if (!read) {
-    plan.warnings.push_back(
-        fmt::format("{} may know of later commits or of a rollback, and cannot be read: {}", other.repo,
-                    read.error().message));
+  if (plan.later_log_expired) return plan;
+  const Timeline newest = plan.archive_history.newest();
+  if (names_count && named.timeline == newest && named.position > plan.target)
+    return goes_further(url, named.position, repository.url(), plan.target);
+  if (names_count && named.timeline.number > newest.number) {
+    return fail(
+        ErrorCode::kConflict,
+        "{} has log of timeline {}, and {} has not heard of that. Restore from the former, or take what "
+        "the latter has with --to-lsn {}",
+        url, named.timeline.number, repository.url(), plan.target);
   }
-  if (theirs.end == Lsn() || plan.later_log_expired) return plan;
+  if (!read && named.timeline != newest) {
+    plan.warnings.push_back(fmt::format(
+        "{} may know of later commits or of a rollback, and cannot be read: {}", url, read.error().message));
+  }
+  if (theirs.end == Lsn()) return plan;
 
   const Lsn fork = theirs.history.fork_from(plan.archive_history);
-  const Timeline own = plan.archive_history.newest();
-  if (theirs.history.newest().number > own.number && fork < plan.target) {
+  if (theirs.history.newest().number > newest.number && fork < plan.target) {
     return fail(ErrorCode::kConflict,
                 "{} shows that the shard has given up its log from {} on, and {} has not heard of that. "
                 "Restore from the former, or add --timeline {} for what was given up",
-                other.repo, fork, repository.url(), own.number);
+                url, fork, repository.url(), newest.number);
   }
-  const Lsn reached = theirs.history.newest().number < own.number ? std::min(theirs.end, fork) : theirs.end;
+  const Lsn reached =
+      theirs.history.newest().number < newest.number ? std::min(theirs.end, fork) : theirs.end;
   if (!to_end || reached <= plan.target) return plan;
-  return fail(ErrorCode::kConflict,
-              "{0} has the log up to {1}, but {2} only up to {3}. Restore from the former, or take what the "
-              "latter has with --to-lsn {3}",
-              other.repo, reached, repository.url(), plan.target);
+  return goes_further(url, reached, repository.url(), plan.target);
 }
 
 }  // namespace tideline::cli

@@ -10,8 +10,11 @@ namespace tideline::cli {
 [[nodiscard]] Result<> claim_second(const Config& config, const std::string& shard_id, const History& history,
                                     const std::stop_token& stop);
 
-// repo::plan_restore(), unless `other` shows that the repository has missed what the target depends on.
-[[nodiscard]] Result<repo::RestorePlan> plan_beside(const Config& other, repo::Repository& repository,
+// repo::plan_restore(), unless the other repository shows that this one has missed what the target depends
+// on. Without settings for that one, it is the one that this one's pin names, with the key and credentials of
+// `own`.
+[[nodiscard]] Result<repo::RestorePlan> plan_beside(const Config& own, const std::optional<Config>& other,
+                                                    repo::Repository& repository,
                                                     const repo::RestoreTarget& target,
                                                     repo::Planning planning);
 

@@ -129,10 +129,10 @@ Result<repo::RestorePlan> make_plan(const RestoreFlags& flags, const Config& con
                                     repo::Repository& repository) {
   const repo::RestoreTarget target = TRY(flags.target.target());
   const repo::Planning planning = flags.dry_run ? repo::Planning::kQuick : planning_for(flags.demand);
-  if (flags.repo.second) return plan_beside(TRY(flags.repo.load_for_first()), repository, target, planning);
-  if (flags.repo.url.empty() && !config.second_repo.empty())
-    return plan_beside(config.for_second(), repository, target, planning);
-  return repo::plan_restore(repository, target, {}, planning);
+  std::optional<Config> other;
+  if (flags.repo.second) other = TRY(flags.repo.load_for_first());
+  if (flags.repo.url.empty() && !config.second_repo.empty()) other = config.for_second();
+  return plan_beside(config, other, repository, target, planning);
 }
 
 // What the shard's nodes on this machine have stored, whether or not they run.
@@ -363,7 +363,7 @@ Result<> restore_into(const Config& source, const TargetFlags& target, const Dem
                       const Path& data_dir) {
   const auto repository = TRY(open_repository(source, kUrgency));
   const repo::RestorePlan plan =
-      TRY(repo::plan_restore(*repository, TRY(target.target()), {}, planning_for(demand)));
+      TRY(plan_beside(source, {}, *repository, TRY(target.target()), planning_for(demand)));
   std::string text = describe(plan);
   text.pop_back();
   note(text);

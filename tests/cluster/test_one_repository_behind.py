@@ -1,9 +1,11 @@
 """A repository that was away, or an old copy of one, does not pass for the whole story."""
 
+import json
+import re
 import shutil
 
 import pytest
-from harness import STEADY, Payments, eventually, position
+from harness import STEADY, Payments, eventually, position, tideline
 from test_repository_reports import copy_of_stopped, put_in_place
 from test_second_repository import (
     SMALL_LOG,
@@ -70,6 +72,36 @@ def test_a_restore_does_not_end_where_the_other_repository_goes_on(new_shard, fo
     assert "has the log up to" in shard.refusal("restore", "--dry-run")
     assert "has the log up to" in shard.refusal("restore", "--dry-run", "--timeline", 1)
     assert position(shard.json("restore", "--second", "--dry-run")["target_lsn"]) >= goal
+
+
+@pytest.mark.parametrize("own_key", [False, True])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_repository_that_is_named_alone_asks_its_twin(new_shard, folder, own_key, restarts):
+    key = secret(folder, "key")
+    shard = with_second(new_shard, folder, *([f"second_repo_key_file={key}"] if own_key else []))
+    first = shard.dir / "repo"
+    if restarts:
+        shard.down()
+    first.rename(folder / "away")
+    if restarts:
+        shard.run("cluster", "up")
+    pay(shard, 1)
+    goal = await_log_in_second(shard)
+    shard.down()
+    (folder / "away").rename(first)
+    refused = tideline("restore", "--repo", first, "--dry-run", check=False)
+    assert refused.returncode != 0
+    assert f"{folder / 'far'} has " in refused.stderr
+    with pytest.raises(AssertionError, match="far has "):
+        new_shard("copy").up("--from-repo", first, standbys=0)
+
+    def plan(*words):
+        return json.loads(tideline("restore", "--dry-run", "--json", "--repo", *words).stdout)
+
+    assert position(plan(folder / "far", *(["--key-file", key] if own_key else []))["target_lsn"]) >= goal
+    plan(first, "--to-lsn", re.search(r"--to-lsn (\w+/\w+)", refused.stderr)[1])
+    shutil.rmtree(folder / "far")
+    assert "may know of later commits" in str(plan(first)["warnings"])
 
 
 def test_a_restore_from_the_second_needs_only_the_key_that_it_is_given(new_shard, folder):

@@ -26,6 +26,8 @@ def test_a_restore_with_nothing_but_an_old_copy_knows_what_it_lacks(lone_node, f
     lone_node.run("cluster", "up")
     lone_node.sql("CREATE TABLE later (id int)")
     lone_node.await_archive()
+    lone_node.down()
+    shutil.rmtree(lone_node.dir / "repo")
     with shows_the_bug():
         assert tideline("restore", "--repo", folder / "old", "--dry-run", check=False).returncode != 0
 

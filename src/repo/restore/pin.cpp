@@ -13,8 +13,9 @@ constexpr std::uint64_t kIdsForOther = 0x100'0000;
 constexpr std::uint64_t kIdOfOriginals = 0xB007'B007'0000'0000;  // Plus the timeline.
 constexpr std::uint64_t kIdsForOriginals = 0x1'0000'0000;
 constexpr std::string_view kBeforeNextOther = ", which is to be replaced by ";
+constexpr std::string_view kBeforeOther = "the other repository, ";
 
-std::string holder_for(const std::string& other_url) { return "the other repository, " + other_url; }
+std::string holder_for(const std::string& other_url) { return std::string(kBeforeOther) + other_url; }
 
 std::string key_of(const Pin& pin) {
   return fmt::format("{}/{}", kPinsFolder, numbered_name<2>({pin.from.offset(), pin.id}));
@@ -71,6 +72,10 @@ std::uint64_t Pin::timeline_in_doubt() const {
 
 bool Pin::holds(const BackupInfo& backup) const {
   return timeline_in_doubt() != 0 ? backup.timeline.number < timeline_in_doubt() : backup.start >= from;
+}
+
+std::string Pin::url_of_other() const {
+  return is_for_other() && holder.starts_with(kBeforeOther) ? holder.substr(kBeforeOther.size()) : "";
 }
 
 bool Pin::is_for(const std::string& other_url) const {

@@ -21,6 +21,8 @@ struct Pin {
   [[nodiscard]] std::uint64_t timeline_in_doubt() const;
   // Whether it stands for what the shard's other repository lacks.
   [[nodiscard]] bool is_for_other() const;
+  // Empty if it is for none, or cannot be read.
+  [[nodiscard]] std::string url_of_other() const;
   [[nodiscard]] bool is_for(const std::string& other_url) const;
   // Whether it is for one that the shard no longer has. The URL is empty if the shard has no other.
   [[nodiscard]] bool is_for_former_other(const std::string& other_url) const {

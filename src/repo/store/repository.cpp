@@ -147,6 +147,12 @@ Result<> Repository::read_identity(const std::stop_token& stop) {
   return accept_identity(identity.view());
 }
 
+Result<std::string> Repository::read_shard_id(const std::stop_token& stop) const {
+  Blob identity;
+  TRY(store().get(kIdentityKey, identity, stop));
+  return std::string(Decoder(TRY(kIdentityFormat.open(identity.view()))).get_sized());
+}
+
 Result<> Repository::connect_to_write(const std::stop_token& stop) {
   shared_->tally->catch_up(stop);
   TRY(connect(stop));

@@ -62,6 +62,8 @@ class Repository {
   [[nodiscard]] Result<> connect(const std::stop_token& stop);
   // The same, and makes the store ready for put().
   [[nodiscard]] Result<> connect_to_write(const std::stop_token& stop);
+  // Whose repository the place is. That needs no key.
+  [[nodiscard]] Result<std::string> read_shard_id(const std::stop_token& stop) const;
   [[nodiscard]] const std::string& url() const;
   [[nodiscard]] bool is_s3() const { return url().starts_with("s3://"); }
   [[nodiscard]] bool is_encrypted() const;
