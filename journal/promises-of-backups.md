@@ -53,7 +53,7 @@ A reader compared the manual of 0.5.0 with the brief and with earlier manuals. W
 | What `backup_keep` counts | The manual is corrected |
 | Settings without a schedule | The manual is corrected |
 | Complete, or reported as complete | Not a bug. The manifest makes a backup complete, and the command also waits for proof that it went to the right place |
-| Everything is encrypted | [Fixed](bugs/plain-reports-and-unlogged-expiry.md) for reports. Findings stay plain [for 0.5.0](bugs/sealed-findings-hid-damage.md), and hold nothing of the data |
+| Everything is encrypted | [Fixed](bugs/plain-reports-and-unlogged-expiry.md) for reports. Findings are plain only [while 0.5.0 leads](bugs/sealed-findings-hid-damage.md) |
 | Reading the past needs a window | Not a bug. A read-only copy reads it without one |
 
 ## Warnings under the default settings

@@ -6,7 +6,7 @@
 
 **Cause.** Reports were left plain for auditors, against what the manual says of encryption. Commands that work on the repository called no node.
 
-**Fix.** Reports are sealed like any object. Findings [stay plain](sealed-findings-hid-damage.md), so they can still be read and forged without the key. A plain report of 0.5.0 can still be read by name, but its pass no longer counts. Commands that are given the shard tell every node that answers.
+**Fix.** Reports are sealed like any object. So are findings, [unless 0.5.0 leads](sealed-findings-hid-damage.md). A plain report of 0.5.0 can still be read by name, but its pass no longer counts. Commands that are given the shard tell every node that answers.
 
 **Test.** `test_an_encrypted_repository_has_no_plain_reports` and `test_the_nodes_log_an_expiry_by_hand`.
 

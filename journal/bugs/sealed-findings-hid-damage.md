@@ -6,8 +6,12 @@
 
 **Cause.** The fix that [sealed reports](plain-reports-and-unlogged-expiry.md) sealed findings too. 0.5.0 reads them as plain JSON, and one that it cannot parse names no damaged object.
 
-**Fix.** Findings are stored plain again. Reports stay sealed.
+**First fix.** Findings were stored plain again, so they could be read and changed without the key.
 
-**Test.** `test_the_last_release_heeds_damage_found_in_an_encrypted_repository`.
+**Fix.** A finding is plain only while the last pulse is of 0.5.0 or earlier. Otherwise it is sealed, in a folder where 0.5.0 does not look, since its verification would clear a finding that it cannot parse. A command of 0.5.0 may still run. So a sealed finding gets a pin at position 0, for which that expiry spares everything. 0.6.0 ignores the pin, and removes it with the finding.
 
-**Cost.** As in 0.5.0, a finding can be read and forged without the key. It holds names, positions and a checksum, but no rows or statements.
+**What stays open.** A plain finding still counts. A verification by 0.5.0 writes the same bytes as a forger, and nothing sealed. To ignore it could expire the last sound backup, or restore from an incremental that lacks a change. A forged one only raises an alarm and makes Tideline more careful, and its writer could as well damage the backup.
+
+**Test.** `test_the_last_release_heeds_damage_found_in_an_encrypted_repository` and `test_a_sealed_finding_stops_the_last_releases_expiry_while_it_stands`. `test_a_finding_that_was_written_without_the_key_does_not_count` is expected to fail.
+
+**Cost.** While a sealed finding stands, the expiry of 0.5.0 removes nothing, and its other commands do not know of the damage.

@@ -145,9 +145,9 @@ def test_an_encrypted_repository_has_no_plain_reports(new_shard, folder):
     shard.run("backup", "create")
     (folder / "check.sql").write_text("SELECT false")
     shard.run("backup", "verify", "--work-dir", folder, "--sql", folder / "check.sql", check=False)
-    (report,), (finding,) = shard.dir.glob("repo/reports/*"), shard.dir.glob("repo/findings/*")
+    (report,), (finding,) = shard.dir.glob("repo/reports/*"), shard.dir.glob("repo/findings/**/*-*")
     assert b"FAILED" not in report.read_bytes()
-    assert b"subject" in finding.read_bytes()  # 0.5.0 must read it.
+    assert b"subject" not in finding.read_bytes()
     assert b"SELECT" not in finding.read_bytes()
     told = shard.json("backup", "report")
     assert "FAILED" in told["text"]

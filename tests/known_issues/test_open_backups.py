@@ -1,5 +1,6 @@
 """Open bugs of backups and restores."""
 
+import json
 import shutil
 import subprocess
 
@@ -62,3 +63,18 @@ def test_a_copy_of_machines_with_their_memory_leaves_the_originals_backups(lone_
     left = [backup["id"] for backup in lone_node.json("backup", "list")]
     with shows_the_bug():
         assert own in left
+
+
+@known_issue("a finding in the plain form of 0.5.0 counts in an encrypted repository, whoever wrote it")
+def test_a_finding_that_was_written_without_the_key_does_not_count(new_shard, folder):
+    (folder / "key").touch(0o600)
+    (folder / "key").write_text("0123456789abcdef" * 4)
+    shard = new_shard().up(standbys=0, settings=[f"repo_key_file={folder / 'key'}"])
+    backup = shard.json("backup", "create")["id"]
+    shard.run("backup", "verify", "--work-dir", folder)
+    (shard.dir / "repo/findings").mkdir()
+    finding = {"kind": 2, "subject": backup, "reached": 1, "damaged": []}
+    (shard.dir / "repo/findings/20270101T000000Z-000000-2").write_text(json.dumps(finding))
+    standing = shard.json("backup", "report")["standing_failures"]
+    with shows_the_bug():
+        assert not standing

@@ -190,6 +190,7 @@ Result<Pulse> Pulse::decode(ByteView bytes) {
   if (in.ok() && !in.finished()) pulse.moved = in.get<std::uint8_t>() != 0;
   if (in.ok() && !in.finished()) pulse.place = in.get<FolderIdentity>();
   if (in.ok() && !in.finished()) pulse.slots_need = in.get<Lsn>();
+  pulse.before_0_6 = in.finished();
   for (std::set<std::string>* names : {&pulse.slots.present, &pulse.slots.before_loss}) {
     if (!in.ok() || in.finished()) break;
     for (auto left = in.get_varint(); left > 0 && in.ok(); --left) names->emplace(in.get_sized());

@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "repo/archive/archive_index.h"
+#include "repo/archive/pulse.h"
 #include "repo/backup/backup_list.h"
 #include "repo/backup/manifest.h"
 #include "repo/store/names.h"
@@ -18,6 +19,7 @@ namespace {
 using nlohmann::json;
 
 constexpr const char* kFindingsFolder = "findings";
+constexpr const char* kSealedFindingsFolder = "findings/sealed";
 constexpr std::string_view kReportTitle = "Tideline verify report";
 
 std::string with_checksum(std::string_view text) {
@@ -84,6 +86,25 @@ Check decode_failed(std::string_view text) {
   }
 }
 
+Result<> store_finding(Repository& repository, const std::string& report_name, const Check& check,
+                       const std::stop_token& stop) {
+  const std::string name = fmt::format("/{}-{}", report_name, std::to_underlying(check.kind));
+  if (repository.is_encrypted()) {
+    // A primary of 0.5.0 must learn which backup not to build on.
+    const std::vector<Pulse> pulses = read_pulses(repository, stop).value_or(std::vector<Pulse>());
+    if (pulses.empty() || !pulses.back().before_0_6)
+      return repository.put(kSealedFindingsFolder + name, encode(check), stop);
+  }
+  return repository.put_plain(kFindingsFolder + name, Blob(encode(check)), stop);
+}
+
+Result<Bytes> load_finding(Repository& repository, const Finding& finding, const std::stop_token& stop) {
+  if (finding.is_sealed()) return repository.get(finding.key, stop);
+  Blob contents;
+  TRY(repository.get_plain(finding.key, contents, stop));
+  return Bytes(contents.view());
+}
+
 // Nobody can try that restore any more.
 Result<bool> has_expired(Repository& repository, const Check& failed, const std::stop_token& stop) {
   if (failed.kind != Check::Kind::kRestore) return false;
@@ -119,17 +140,24 @@ std::string Check::describe() const {
   return fmt::format("the statements with checksum {} hold at {}", subject, reached);
 }
 
+bool Finding::is_sealed() const { return Path(key).parent_path() == kSealedFindingsFolder; }
+
 Result<std::vector<Finding>> read_findings(Repository& repository, const std::stop_token& stop) {
   std::vector<Finding> findings;
-  for (const auto& [name, bytes] : TRY(repository.list(kFindingsFolder, stop)).objects) {
-    const std::string key = fmt::format("{}/{}", kFindingsFolder, name);
-    Blob contents;
-    const auto read = repository.get_plain(key, contents, stop);
-    if (!read && read.error().code == ErrorCode::kNotFound) continue;
-    // Else it is damaged, or another user's.
-    if (read || (read.error().code != ErrorCode::kIo && read.error().code != ErrorCode::kCorrupt)) TRY(read);
-    findings.push_back({key, fmt::format("{}/{}.txt", kReportsFolder, name.substr(0, name.rfind('-'))),
-                        decode_failed(contents.view())});
+  for (const char* folder : {kFindingsFolder, kSealedFindingsFolder}) {
+    const Listing listing = TRY(repository.list(folder, stop));
+    for (const auto& [name, bytes] : listing.objects) {
+      Finding finding{fmt::format("{}/{}", folder, name),
+                      fmt::format("{}/{}.txt", kReportsFolder, name.substr(0, name.rfind('-')))};
+      const Result<Bytes> read = load_finding(repository, finding, stop);
+      if (!read && read.error().code == ErrorCode::kNotFound) continue;
+      // Else it is damaged, or another user's.
+      if (!read && read.error().code != ErrorCode::kIo && read.error().code != ErrorCode::kCorrupt)
+        return fail(read.error());
+      finding.check = decode_failed(read.value_or(Bytes()));
+      findings.push_back(std::move(finding));
+    }
+    if (listing.folders.empty()) break;
   }
   return findings;
 }
@@ -166,10 +194,7 @@ Result<std::string> store_verification(Repository& repository, const Verificatio
   TRY(repository.prepare(stop));
   for (const Check& check : record.checks) {
     text += fmt::format("check: {}: {}\n", check.describe(), check.passed ? "passed" : "FAILED");
-    if (check.passed) continue;
-    const std::string key = fmt::format("{}/{}-{}", kFindingsFolder, name, std::to_underlying(check.kind));
-    // Never sealed: the expiry of 0.5.0 must learn from it which backup is damaged.
-    TRY(repository.put_plain(key, Blob(encode(check)), stop));
+    if (!check.passed) TRY(store_finding(repository, name, check, stop));
   }
   for (const Finding& finding : record.earlier) {
     const auto covers = [&](const Check& check) { return check.covers(finding.check); };

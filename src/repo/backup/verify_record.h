@@ -3,6 +3,8 @@
 //
 //   reports/<time>-<random>.txt    One for each verification.
 //   findings/<report's name>-<n>   One for each check that failed, until the same has been checked again.
+//
+// Sealed findings lie in findings/sealed/, where 0.5.0 does not look. None is sealed while that leads.
 #pragma once
 
 #include <optional>
@@ -40,6 +42,8 @@ struct Finding {
   std::string key;
   std::string report;  // Its key.
   Check check;
+
+  [[nodiscard]] bool is_sealed() const;
 };
 [[nodiscard]] Result<std::vector<Finding>> read_findings(Repository& repository, const std::stop_token& stop);
 [[nodiscard]] std::set<std::string> damaged_objects(const std::vector<Finding>& findings);

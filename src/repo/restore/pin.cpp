@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
+#include "repo/backup/verify_record.h"
 #include "repo/store/names.h"
 
 namespace tideline::repo {
@@ -12,10 +14,13 @@ constexpr std::uint64_t kFirstIdForOther = 0x07E4'07E4'0700'0000;
 constexpr std::uint64_t kIdsForOther = 0x100'0000;
 constexpr std::uint64_t kIdOfOriginals = 0xB007'B007'0000'0000;  // Plus the timeline.
 constexpr std::uint64_t kIdsForOriginals = 0x1'0000'0000;
+constexpr std::uint64_t kIdOfFindings = 0xF12D'F12D'0000'0000;  // Plus a checksum of the finding's key.
 constexpr std::string_view kBeforeNextOther = ", which is to be replaced by ";
 constexpr std::string_view kBeforeOther = "the other repository, ";
 
 std::string holder_for(const std::string& other_url) { return std::string(kBeforeOther) + other_url; }
+
+bool is_for_finding(const Pin& pin) { return pin.id >> 32U == kIdOfFindings >> 32U; }
 
 std::string key_of(const Pin& pin) {
   return fmt::format("{}/{}", kPinsFolder, numbered_name<2>({pin.from.offset(), pin.id}));
@@ -36,7 +41,8 @@ Result<std::vector<Pin>> current_pins(Repository& repository, const std::stop_to
   for (const Pin& pin : pins) {
     if (pin.is_for_other()) last = std::max(last, pin.id);
   }
-  std::erase_if(pins, [&](const Pin& pin) { return pin.is_for_other() && pin.id < last; });
+  std::erase_if(pins,
+                [&](const Pin& pin) { return is_for_finding(pin) || (pin.is_for_other() && pin.id < last); });
   return pins;
 }
 
@@ -173,6 +179,26 @@ Result<> place_pin(Repository& repository, const PastMoment& moment, std::uint64
   Result<> present = moment.require_backups(repository, stop);
   if (placed && !present) (void)repository.remove(key_of(pin), stop);
   return present;
+}
+
+// Pins are listed first, and stored after their findings. So none is taken from a finding that is new.
+Result<> match_pins_to_findings(Repository& repository, const std::stop_token& stop) {
+  if (!repository.is_encrypted()) return {};
+  std::vector<std::string> spare;
+  for (const Pin& pin : TRY(stored_pins(repository, stop))) {
+    if (is_for_finding(pin)) spare.push_back(key_of(pin));
+  }
+  for (const Finding& finding : TRY(read_findings(repository, stop))) {
+    const Pin pin{kIdOfFindings + crc32c(finding.key)};
+    if (!finding.is_sealed() || finding.check.kind == Check::Kind::kStatements ||
+        std::erase(spare, key_of(pin)) != 0)
+      continue;
+    Result<> placed =
+        store_pin(repository, pin, "a failed verification that only 0.6.0 and later can read", stop);
+    if (!placed && placed.error().code != ErrorCode::kExists) return placed;
+  }
+  TRY(repository.tidy(spare, stop));
+  return {};
 }
 
 Result<bool> release_pin(Repository& repository, std::uint64_t id, const std::stop_token& stop,
