@@ -28,6 +28,15 @@ def test_they_get_their_pages_from_it(lone_node, new_shard, monkeypatch):
     assert shard.sql("SELECT count(*) FROM t", node="n2") == [(20000,)]
 
 
+def test_they_get_their_pages_from_it_if_the_repository_is_damaged(lone_node, new_shard, monkeypatch):
+    shard, repo = restored_with_only_n3_whole(lone_node, new_shard, monkeypatch)
+    for piece in repo.glob("backups/*/pages/*"):
+        piece.write_bytes(bytes(piece.stat().st_size))
+    eventually("all are whole", lambda: all(n.get("absent_bytes") == 0 for n in shard.status()["nodes"]))
+    shard.run("status", "--wait", "90s")
+    assert shard.sql("SELECT count(*) FROM t", node="n2") == [(20000,)]
+
+
 def test_a_whole_node_takes_over_from_it(lone_node, new_shard, monkeypatch):
     shard, repo = restored_with_only_n3_whole(lone_node, new_shard, monkeypatch, STEADY, "edit_memory=1MiB")
     eventually(

@@ -147,9 +147,11 @@ Result<> OriginLink::fill(const Fill& fill, const std::stop_token& stop) {
   };
   const std::size_t threads =
       std::clamp<std::size_t>(config_.cache_size / kCacheBytesForThread, kFewestThreads, kMostThreads);
-  return use(&OriginLink::fill_trouble_, stop, [&](Opened& opened) {
+  Result<> filled = use(&OriginLink::fill_trouble_, stop, [&](Opened& opened) {
     return opened.pages->fill({fill.is_wanted, take, fill.on_trees_done, threads}, stop);
   });
+  if (!stop.stop_requested()) damaged_ = !filled && repo::is_about_contents(filled.error());
+  return filled;
 }
 
 std::string OriginLink::trouble() const {

@@ -28,6 +28,8 @@ class OriginLink final : public PageOrigin {
   void close();
   // Why the filler, or else the last read, failed. Empty if neither did.
   [[nodiscard]] std::string trouble() const;
+  // Whether the filler has met an object that is damaged or missing, and has not got through since.
+  [[nodiscard]] bool is_damaged() const { return damaged_; }
 
   // Whether this node could fetch from there.
   [[nodiscard]] Result<> check(const Origin& origin, const std::stop_token& stop) const;
@@ -46,6 +48,7 @@ class OriginLink final : public PageOrigin {
 
   const Config& config_;
   const Control& control_;
+  std::atomic<bool> damaged_ = false;
   mutable Mutex mutex_;
   std::optional<Config> reloaded_ GUARDED_BY(mutex_);
   CondVar opening_ended_;

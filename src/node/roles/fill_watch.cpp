@@ -30,12 +30,14 @@ Task start_fill_watch(Storage& storage, Standing& standing, Links& links, Repair
       if (state.is_read_only() || (!state.lacks_pages() && state.page_count > 0)) return;
       // Its trouble may be another, such as a full disk.
       if (!state.origin || storage.origin().trouble().empty() ||
-          repairs.resync_wanted != ResyncCause::kNone || storage.origin().check(*state.origin, stop))
+          repairs.resync_wanted != ResyncCause::kNone ||
+          (!storage.origin().is_damaged() && storage.origin().check(*state.origin, stop)))
         well_at = now();
       if (!links.joined || now() < well_at + links.config.failover_timeout * kTimeoutsOfPatience) continue;
       const std::optional<std::string> source = find_whole_source(links, stop);
       if (!source) continue;
-      report_warning("fill.turning", "its repository stays away, so it takes its pages from {}", *source);
+      report_warning("fill.turning", "its repository stays away or damaged, so it takes its pages from {}",
+                     *source);
       if (standing.view().state == NodeState::kPrimary) {
         if (!switchover(*source)) well_at = now();
         continue;
