@@ -297,7 +297,7 @@ const std::vector<Setting>& settings() {
     {"Scheduled backups", "backup_at", {read_backup_time, show_backup_time}, "A time of day in UTC, such as `\"02:30\"`. Setting it turns the schedule on.", kSchedule},
     {"Scheduled backups", "backup_interval", duration(&C::backup_interval, 1s), "The time between backups, counted from `backup_at`.", kSchedule},
     {"Scheduled backups", "backup_full_every", number(&C::backup_full_every, 1, 1000), "One backup in this many is full, and the rest are incremental.", kSchedule},
-    {"Scheduled backups", "backup_keep", number(&C::backup_keep, 0, 100'000), "How many complete backups to keep. 0 keeps all.", kSchedule},
+    {"Scheduled backups", "backup_keep", number(&C::backup_keep, 0, 100'000), "How many scheduled backups to keep, with every moment that they span. Those taken by hand do not count. 0 keeps all.", kSchedule},
     {"Scheduled backups", "backup_keep_monthly", number(&C::backup_keep_monthly, 0, 12'000), "For how many months the first full backup of each is kept too. These outlive the log, and then restore to their end marks.", kSchedule},
     {"Scheduled backups", "log_keep", duration(&C::log_keep, 0s), "How far back every moment stays restorable. Older backups outlive the log. `0s` keeps all log from the oldest backup that `backup_keep` keeps.", kSchedule},
     {"Scheduled backups", "backup_grace_intervals", number(&C::backup_grace_intervals, 0, 1000), "For how many of `backup_interval` any expiry leaves the last state of an earlier timeline restorable, in case this shard is a copy.", kSchedule},
