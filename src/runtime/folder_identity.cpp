@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <ctime>
 
 #include "base/checksum.h"
 
@@ -63,6 +64,13 @@ std::optional<WallTime> written_at(const Path& file) {
   if (statx(AT_FDCWD, file.c_str(), 0, STATX_MTIME, &facts) != 0) return std::nullopt;
   return WallTime(std::chrono::seconds(facts.stx_mtime.tv_sec) +
                   std::chrono::microseconds(facts.stx_mtime.tv_nsec / 1000));
+}
+
+bool was_written_before_boot(const Path& file) {
+  timespec up{};
+  const std::optional<WallTime> written = written_at(file);
+  return written && clock_gettime(CLOCK_BOOTTIME, &up) == 0 &&
+         *written < wall_now() - std::chrono::seconds(up.tv_sec);
 }
 
 }  // namespace tideline

@@ -26,5 +26,7 @@ struct FolderIdentity {
 
 // When it was last written, by the clock of whatever serves it. Nothing if it cannot be examined.
 [[nodiscard]] std::optional<WallTime> written_at(const Path& file);
+// False if that is not known.
+[[nodiscard]] bool was_written_before_boot(const Path& file);
 
 }  // namespace tideline

@@ -1,6 +1,9 @@
 """A shard whose machines have all booted may be a copy, and so spares the backups from before."""
 
-from harness import STEADY, Payments, eventually, position
+import os
+
+import pytest
+from harness import STEADY, Payments, eventually, position, running_release
 from test_second_repository import COUNT, complete, pay
 
 EXPIRE = ("backup", "expire", "--keep", 1, "--grace", "0s")
@@ -75,3 +78,18 @@ def test_a_pinned_backup_restores_with_its_pinned_log(lone_node, run_dir):
         return position(span["from_lsn"]) <= position(own["end_lsn"]) and position(span["to_lsn"]) >= goal
 
     eventually("status has that span", lambda: any(map(is_listed, lone_node.status()["restorable_ranges"])))
+
+
+@pytest.mark.parametrize("booted", [True, False])
+def test_disks_that_only_the_last_release_ran_on_pin_after_a_boot(new_shard, booted):
+    with running_release("0.5.0"):
+        shard = new_shard().up(standbys=0)
+        own = shard.json("backup", "create")["id"]
+        await_stored_count(shard, "n1")
+        shard.down()
+    if booted:
+        os.utime(shard.dir / "n1/repository-tally", (1, 1))
+    shard.run("cluster", "up")
+    shard.run("backup", "create")
+    shard.run(*EXPIRE)
+    assert (own in complete(shard)) == booted

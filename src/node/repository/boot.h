@@ -10,10 +10,10 @@ namespace tideline {
 // Kept in the machine's memory. Thread-safe.
 class Boot {
  public:
-  // A new node, or one that 0.5.0 ran, knows nothing yet, and so vouches for nobody.
+  // A new node, or one that 0.5.0 ran since the boot, knows nothing yet, and so vouches for nobody.
   enum class State : std::uint8_t { kUnknown, kInDoubt, kSettled };
 
-  Boot(const Config& config, const std::string& shard_id, bool has_run_before);
+  Boot(const Config& config, const std::string& shard_id, bool ran_before_boot);
 
   [[nodiscard]] State state() const;
   // Takes another member's, if that says more.

@@ -8,6 +8,13 @@ namespace {
 
 constexpr Duration kGap = 1s;
 
+// For a node that finds no word in its machine's memory. 0.5.0 left none, but wrote this file with each
+// count.
+bool has_booted(const Result<TallyFile>& found, const Path& data_dir) {
+  if (!found) return found.error().code != ErrorCode::kNotFound;
+  return found->notes_boots || was_written_before_boot(data_dir / data_folder::kRepositoryTally);
+}
+
 }  // namespace
 
 TallyKeeper::TallyKeeper(const Config& config, const std::string& shard_id, RecordCache& records,
@@ -17,7 +24,7 @@ TallyKeeper::TallyKeeper(const Config& config, const std::string& shard_id, Reco
       peers_(peers),
       tally_(std::make_shared<repo::Tally>(std::bind_front(&TallyKeeper::ask_shard, this))),
       tally_of_second_(std::make_shared<repo::Tally>(std::bind_front(&TallyKeeper::ask_shard, this))),
-      boot_(config, shard_id, found_ ? found_->notes_boots : found_.error().code != ErrorCode::kNotFound) {
+      boot_(config, shard_id, has_booted(found_, config.data_dir)) {
   if (!found_ && found_.error().code != ErrorCode::kNotFound) tally_->lose();
   tally_->learn(earlier_.count);
   tally_of_second_->learn(earlier_.count_of_second(config_.second_repo));
@@ -86,7 +93,10 @@ Result<> TallyKeeper::ask(const Member& member, const std::stop_token& stop) {
   if (!in.finished() && in.get<std::uint8_t>() != 0) note_no_archive();
   if (!in.finished()) home_.hear(in.get<Home::State>());
   if (!in.finished()) hear_seen({in.get<Timeline>(), in.get<Lsn>()});
-  if (in.finished()) return {};
+  if (in.finished()) {
+    if (!earlier_.notes_boots) settle_boot();  // Machines may boot one by one, each with its upgrade.
+    return {};
+  }
   const bool has_same_second = in.get_sized() == config_.second_repo;
   if (const auto count = in.get<std::uint64_t>(); has_same_second) tally_of_second_->learn(count);
   boot_.hear(in.get<Boot::State>());
