@@ -111,7 +111,8 @@ Result<> create(const BackupFlags& flags) {
     print_json(made);
     return {};
   }
-  fmt::print("Backup {} is complete, after {}.\n", request.id, format_duration(now() - began));
+  fmt::print("Backup {} is complete, after {}.\n", made.at("id").get<std::string>(),
+             format_duration(now() - began));
   fmt::print("It is {}: {} read, {} stored. It restores to any point from {} on.\n",
              made.at("parent").is_null() ? "a full one" : "built on " + made.at("parent").get<std::string>(),
              format_size(made.at("bytes_read")), format_size(made.at("bytes")),

@@ -30,7 +30,8 @@ std::string_view title_of(Phase phase) {
 
 class BackupDriver {
  public:
-  BackupDriver(const ShardLink& link, const repo::BackupRequest& request) : link_(link), request_(request) {}
+  BackupDriver(const ShardLink& link, repo::BackupRequest request)
+      : link_(link), request_(std::move(request)) {}
 
   Result<std::string> run(Member node) {
     TRY(start_on(node));
@@ -48,6 +49,11 @@ class BackupDriver {
         note(fmt::format("Waiting up to {} for the repository. It is away {}",
                          format_duration(repo::kOutagePatience), printable(why)));
       }
+      if (const auto primary = is_outage && !in_second_ ? turn_to_second() : std::nullopt) {
+        node = *primary;
+        continue;
+      }
+      if (std::exchange(in_second_, false)) request_.id = repo::new_backup_id();
       const auto next = find_successor(patience_.deadline_after_interruption(now(), is_outage));
       if (!next) return fail(ErrorCode::kUnavailable, "backup {} did not complete {}", request_.id, why);
       if (next->name != node.name && !is_outage)
@@ -66,6 +72,22 @@ class BackupDriver {
     std::erase(request.helpers, node.name);
     TRY(call(node, "backup.start", Json::parse(request.to_json())));
     return {};
+  }
+
+  // Gives the primary, if that agrees. No id is used in both repositories, where it would name two backups.
+  std::optional<Member> turn_to_second() {
+    const Survey survey = link_.survey();
+    const NodeView* primary = survey.primary();
+    if (primary == nullptr || primary->status.value("second_repo", Json()).is_null()) return std::nullopt;
+    repo::BackupRequest request = request_;
+    request.id = repo::new_backup_id();
+    request.helpers.clear();
+    if (!call(primary->member, "backup.start-in-second", Json::parse(request.to_json()))) return std::nullopt;
+    if (!std::exchange(has_turned_, true))
+      note("Trying the second repository. The first gets that backup once it is back.");
+    request_.id = request.id;
+    in_second_ = true;
+    return primary->member;
   }
 
   // Until the node's run has ended, or the node is lost.
@@ -111,7 +133,9 @@ class BackupDriver {
   }
 
   const ShardLink& link_;
-  const repo::BackupRequest& request_;
+  repo::BackupRequest request_;
+  bool in_second_ = false;
+  bool has_turned_ = false;
   const std::stop_token stop_ = interruption();
   ProgressLine line_;
   std::uint64_t furthest_ = 0;
@@ -169,7 +193,7 @@ Result<std::string> drive_backup(const ShardLink& link, repo::BackupRequest requ
     request.helpers = backup_helpers(*survey.record, node->member.name);
   // The node asks for this again, with proof.
   request.at_least = TRY(survey.require_primary())->position("saved_lsn");
-  return BackupDriver(link, request).run(node->member);
+  return BackupDriver(link, std::move(request)).run(node->member);
 }
 
 }  // namespace tideline::cli

@@ -200,10 +200,21 @@ class RunningNode final : public Node {
   Result<> start_backup(const repo::BackupRequest& request) override {
     return with_backups([&](repo::BackupRunner& backups) { return backups.start(request); });
   }
+  Result<> start_backup_in_second(const repo::BackupRequest& request) override {
+    const auto leader = service_.leader.borrow();
+    if (!leader) return fail(not_primary(links_));
+    if (leader->second() == nullptr) return fail(ErrorCode::kInvalid, "the shard has no second repository");
+    return leader->second()->start_backup(request);
+  }
   Result<repo::BackupProgress> backup_progress(const std::string& id) override {
+    if (const auto leader = service_.leader.borrow(); leader && leader->second() != nullptr) {
+      if (auto progress = leader->second()->backups().progress(id)) return progress;
+    }
     return with_backups([&](repo::BackupRunner& backups) { return backups.progress(id); });
   }
   void cancel_backup(const std::string& id) override {
+    if (const auto leader = service_.leader.borrow(); leader && leader->second() != nullptr)
+      leader->second()->backups().cancel(id);
     (void)with_backups([&](repo::BackupRunner& backups) -> Result<> {
       backups.cancel(id);
       return {};

@@ -77,6 +77,7 @@ class Node {
 
   // On a serving node; see repo::BackupRunner.
   [[nodiscard]] virtual Result<> start_backup(const repo::BackupRequest& request) = 0;
+  [[nodiscard]] virtual Result<> start_backup_in_second(const repo::BackupRequest& request) = 0;
   [[nodiscard]] virtual Result<repo::BackupProgress> backup_progress(const std::string& id) = 0;
   virtual void cancel_backup(const std::string& id) = 0;
   [[nodiscard]] virtual Result<> checkpoint(Duration spread, const std::stop_token& stop) = 0;

@@ -158,6 +158,16 @@ def test_the_schedule_goes_on_in_the_second_while_the_first_is_away(new_shard, f
     shard.run("restore", "--second", "--backup", taken, "--into", folder / "restored")
 
 
+def test_a_backup_by_hand_goes_to_the_second_while_the_first_stays_away(new_shard, folder):
+    shard = with_second(new_shard, folder, "backup_interval=2s")
+    (shard.dir / "repo").rename(folder / "away")
+    pay(shard, 1)
+    taken = shard.json("backup", "create")["id"]
+    shard.run("restore", "--second", "--backup", taken, "--into", folder / "restored")
+    (folder / "away").rename(shard.dir / "repo")
+    eventually("the first gets it too", lambda: taken in complete(shard))
+
+
 def test_the_archives_delay_outlasts_a_restart_while_the_repository_is_away(new_shard, folder):
     shard = new_shard().up(standbys=1, settings=[*SMALL_LOG, STEADY])
     write_until_present_log_is_deleted(shard)

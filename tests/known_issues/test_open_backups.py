@@ -2,10 +2,9 @@
 
 import json
 import shutil
-import subprocess
 
 import harness
-from harness import PROGRAM, eventually, position, tideline
+from harness import tideline
 from known_issues import known_issue, shows_the_bug
 
 
@@ -31,25 +30,6 @@ def test_a_restore_with_nothing_but_an_old_copy_knows_what_it_lacks(lone_node, f
     shutil.rmtree(lone_node.dir / "repo")
     with shows_the_bug():
         assert tideline("restore", "--repo", folder / "old", "--dry-run", check=False).returncode != 0
-
-
-@known_issue("`backup create` waits for the first repository, although the second is there")
-def test_a_backup_by_hand_goes_to_the_second_while_the_first_is_away(new_shard, folder):
-    shard = new_shard().up(standbys=0, settings=[f"second_repo={folder / 'far'}"])
-
-    def second_has_log():
-        second = shard.status()["second_repo"]
-        return second and position(second["archived_lsn"]) > 0
-
-    eventually("the second is begun", second_has_log)
-    (shard.dir / "repo").rename(folder / "away")
-    with subprocess.Popen(
-        [PROGRAM, "backup", "create", *shard.flags], stderr=subprocess.PIPE, text=True
-    ) as backup:
-        waits = any("Waiting up to" in line for line in backup.stderr)
-        backup.kill()
-    with shows_the_bug():
-        assert not waits
 
 
 @known_issue("a copy of whole machines that includes their memory expires the original's backups")

@@ -203,6 +203,9 @@ constexpr auto kOperations = std::to_array<Entry>({
   {"backup.start", Kind::kChange, [](Node& node, const Json& given, Stop) -> Result<Json> {
      return nothing(node.start_backup(TRY(repo::BackupRequest::from_json(given.dump()))));
    }},
+  {"backup.start-in-second", Kind::kChange, [](Node& node, const Json& given, Stop) -> Result<Json> {
+     return nothing(node.start_backup_in_second(TRY(repo::BackupRequest::from_json(given.dump()))));
+   }},
   {"backup.progress", Kind::kRead, [](Node& node, const Json& given, Stop) -> Result<Json> {
      return Json::parse(TRY(node.backup_progress(given.at("id"))).to_json());
    }},

@@ -34,9 +34,16 @@ void SecondLead::stand_in_for(const repo::Presence& first, std::unique_ptr<repo:
     return first.failure(std::min(options.every, repo::kOutagePatience)) ? options : repo::ScheduleOptions();
   };
   const auto keep_all = [](const std::stop_token&) { return std::optional<repo::Keep>(); };  // See expire().
+  first_ = &first;
   runner_ = std::move(runner);
   scheduler_ = repo::Scheduler::start(links_.repo.second(), *runner_,
                                       {while_first_is_away, keep_all, links_.repo.repository()});
+}
+
+Result<> SecondLead::start_backup(const repo::BackupRequest& request) const {
+  if (first_->failure(std::min(links_.settings.current().backup_interval, repo::kOutagePatience) / 2))
+    return runner_->start(request);
+  return fail(ErrorCode::kConflict, "the first repository has not been away for long");
 }
 
 void SecondLead::drain(Instant deadline, const std::stop_token& stop) {

@@ -24,6 +24,10 @@ class SecondLead {
   void stand_in_for(const repo::Presence& first, std::unique_ptr<repo::BackupRunner> runner,
                     std::function<repo::ScheduleOptions()> schedule);
 
+  // For `backup create`, which would soon give up. kConflict until the first has been away for long.
+  [[nodiscard]] Result<> start_backup(const repo::BackupRequest& request) const;
+  [[nodiscard]] repo::BackupRunner& backups() const { return *runner_; }
+
   [[nodiscard]] const ArchiveDuty& duty() const { return duty_; }
   // As Archiver::drain(), but it waits only briefly, and not at all for a repository that is in trouble.
   void drain(Instant deadline, const std::stop_token& stop);
@@ -48,6 +52,7 @@ class SecondLead {
   ArchiveDuty duty_;
   repo::Presence presence_;
   SecondInspection inspection_{links_, history_};
+  const repo::Presence* first_ = nullptr;
   std::unique_ptr<repo::BackupRunner> runner_;
   std::unique_ptr<repo::Scheduler> scheduler_;
   Task task_;

@@ -512,7 +512,11 @@ void Leader::describe(NodeStatus& status) const {
   status.archived = std::max(status.archived, archive.archived);
   status.archiver = archiver_->holder();
   if (scheduler_) status.expiry_error = scheduler_->expiry_failure();
-  if (second_) status.second_repo = second_->status();
+  if (second_) {
+    status.second_repo = second_->status();
+    for (const auto& [id, progress] : second_->backups().running())
+      status.running_backups[id] = {progress.bytes_done, progress.bytes_total};
+  }
   status.archive_delay = archive.delay;
   if (archive.failure) status.archive_error = archive.failure->message;
   if (const auto failure = presence_ ? presence_->failure() : std::nullopt)

@@ -57,6 +57,8 @@ class Leader {
   void describe(NodeStatus& status) const;
   // Null without a repository.
   [[nodiscard]] SettingsKeeper::Lead* settings() const { return settings_.get(); }
+  // Null without a second one.
+  [[nodiscard]] SecondLead* second() const { return second_.get(); }
 
  private:
   [[nodiscard]] Result<> check_unrivalled();
