@@ -1,10 +1,11 @@
 """Open bugs of backups and restores."""
 
 import json
+import os
 import shutil
 
 import harness
-from harness import tideline
+from harness import eventually, tideline
 from known_issues import known_issue, shows_the_bug
 
 
@@ -58,3 +59,34 @@ def test_a_finding_that_was_written_without_the_key_does_not_count(new_shard, fo
     standing = shard.json("backup", "report")["standing_failures"]
     with shows_the_bug():
         assert not standing
+
+
+@known_issue("a shard that is restored on demand takes no scheduled backup until its primary is whole")
+def test_the_schedule_runs_during_a_restore_on_demand(lone_node, new_shard, monkeypatch):
+    lone_node.sql("CREATE TABLE t AS SELECT repeat(md5(n::text), 30) FROM generate_series(1, 2000) n")
+    lone_node.run("backup", "create")
+    lone_node.down()
+    monkeypatch.setenv("TIDELINE_FAULTS", "fill.batch=fail")
+    words = ("--from-repo", lone_node.dir / "repo", "--on-demand")
+    shard = new_shard("new").up(*words, standbys=0, settings=["backup_at=00:00", "backup_interval=1s"])
+    assert shard.node("n1")["absent_bytes"] > 0
+    with shows_the_bug():
+        eventually("a backup begins", lambda: list(shard.dir.glob("repo/backups/*")), 5)
+
+
+@known_issue("the backups of an interrupted expiry of 0.4.0 count as broken")
+def test_an_interrupted_expiry_of_an_old_release_leaves_nothing_broken(new_shard, folder):
+    with harness.running_release("0.4.0"):
+        shard = new_shard().up(standbys=0)
+        for number in range(3):
+            shard.run("backup", "create")
+            for name in "ab":
+                shard.sql(f"CREATE TABLE {name}{number} (id int)")
+                shard.await_archive()
+        crash = os.environ | {"TIDELINE_FAULTS": "expire.after_log=crash"}
+        assert shard.run("backup", "expire", "--keep", 1, env=crash, check=False).returncode != 0
+        shard.down()
+    assert list(shard.dir.glob("repo/backups/*/expired"))
+    verify = tideline("backup", "verify", "--repo", shard.dir / "repo", "--work-dir", folder, check=False)
+    with shows_the_bug():
+        assert "has a gap" not in verify.stderr
