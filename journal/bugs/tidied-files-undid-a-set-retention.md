@@ -8,6 +8,8 @@
 
 **Fix.** Files that go back to the default do not undo a value of the schedule that differed from theirs.
 
-**Test.** `ShardSettings.RemovingAnOverruledLineLeavesWhatWasSet`.
+The next outside check set the very value that the files had, removed the line, and lost the backups again. So the stored settings now also note that a command gave a value. For one that 0.5.0 has set, only the difference shows that.
+
+**Test.** `ShardSettings.RemovingAnOverruledLineLeavesWhatWasSet` and `RemovingALineLeavesAnEqualValueThatWasSet`.
 
 **Cost.** Going back to the default then takes `settings reset`.

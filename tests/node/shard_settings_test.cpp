@@ -32,6 +32,14 @@ TEST(ShardSettings, RemovingAnOverruledLineLeavesWhatWasSet) {
   EXPECT_EQ(kept(shard, keeping({30, 30})), 30);
 }
 
+TEST(ShardSettings, RemovingALineLeavesAnEqualValueThatWasSet) {
+  const MemberFiles bare{.known = {{"m0", file()}, {"m1", file()}}};
+  StoredSettings shard = must(with_changes(follow_files({}, keeping({84, 84})), {{"backup_keep", "84"}}));
+  EXPECT_EQ(kept(shard, bare), 84);
+  EXPECT_EQ(kept(shard, keeping({30, 30})), 30);
+  EXPECT_EQ(kept(shard, bare), 7);
+}
+
 TEST(ShardSettings, OneOldFileDoesNotLowerTheRetention) {
   StoredSettings shard;
   EXPECT_EQ(kept(shard, keeping({100, 100, 100})), 100);

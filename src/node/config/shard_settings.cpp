@@ -20,6 +20,9 @@ bool has(const SettingValues& values, const std::string& key, const std::string&
 // In `files`: what one node's file said when the shard was given a value. Files need not agree.
 std::string key_for(const std::string& node, const std::string& key) { return node + "." + key; }
 
+// In `files` too: that a command gave the value, which may equal theirs. No node has such a name.
+std::string key_of_command(const std::string& key) { return key_for("(set)", key); }
+
 // The log's buffer is rounded up. The rest of a node takes some too.
 std::uint64_t memory_needed(const Config& config) {
   constexpr std::uint64_t kSpareBytes = 512 * kMiB;
@@ -74,10 +77,16 @@ StoredSettings follow_files(StoredSettings shard, const MemberFiles& files) {
     const auto agrees = [&](const auto& member) { return has(member.second, key, value); };
     if (!std::ranges::all_of(files.known, agrees) || has(shard.files, key, value)) continue;
     // A file that has lost a line shows the default. That is no edit of a value that overruled the line.
-    const bool edited = shard.files.contains(key) && (!is_of_schedule(key) || !has(defaults, key, value) ||
-                                                      has(shard.values, key, shard.files[key]));
+    const auto is_from_files = [&] {
+      return has(shard.values, key, shard.files[key]) && !shard.files.contains(key_of_command(key));
+    };
+    const bool edited =
+        shard.files.contains(key) && (!is_of_schedule(key) || !has(defaults, key, value) || is_from_files());
     shard.files[key] = value;
-    if (edited) shard.values.erase(key);
+    if (edited) {
+      shard.values.erase(key);
+      shard.files.erase(key_of_command(key));
+    }
     if (is_of_schedule(key)) shard.values.try_emplace(key, value);
   }
   return shard;
@@ -93,6 +102,7 @@ Result<StoredSettings> with_changes(StoredSettings shard, const SettingChanges& 
     if (!value || !is_of_schedule(key)) shard.files.erase(key);
     const std::string of_any_node = key_for("", key);
     std::erase_if(shard.files, [&](const auto& entry) { return entry.first.ends_with(of_any_node); });
+    if (value && is_of_schedule(key)) shard.files[key_of_command(key)] = shard.values[key];
   }
   return shard;
 }
