@@ -10,6 +10,8 @@
 
 That first left `--repo` and `--from-repo` out, on the wrong claim that they could know nothing. Each of two repositories names the other in its pin, and they now follow that name with the settings at hand. The two usually have different keys. The names of chunks need none, and show a later end or a newer timeline.
 
+The outside check of the operator's tools found two more ways past the comparison: a restore point's name that only the other had seen used again, and a repository that was mounted at another path. Both are now refused.
+
 Refusing whenever the other cannot be reached was not chosen: that is the very day for which the second is kept.
 
 **What no restore can know.** Take two runs. In one, the shard dies for good at some moment. In the other, its repository is copied or cut off at that moment, and the shard goes on. The repository's objects are the same in both. A restore that can reach nothing else must succeed in the first run, and so does in the second. If a known other repository does not answer, the plan says so.

@@ -30,9 +30,17 @@ struct OtherLog {
   std::string url;
   Result<ArchivedLog> log;
   repo::NamedEnd named;
+  Lsn last_namesake;  // Of the target, if that is a restore point.
 };
 
-OtherLog look_into(const Config& config, bool is_configured, repo::Repository& own) {
+Result<Lsn> last_namesake_in(repo::Repository& repository, const repo::RestoreTarget& target,
+                             const std::stop_token& stop) {
+  const auto points =
+      TRY(TRY(repo::LogSearch::open(repository, target.timeline, stop)).restore_points(target.name));
+  return points.empty() ? Lsn() : points.rbegin()->first;
+}
+
+OtherLog look_into(const Config& config, repo::Repository& own, const repo::RestoreTarget& target) {
   const TimeLimit limit(kPatienceForOther, interruption());
   const auto opened = repo::Repository::open(repository_options(config));
   if (!opened) return {config.repo, fail(opened.error())};
@@ -43,20 +51,21 @@ OtherLog look_into(const Config& config, bool is_configured, repo::Repository& o
   found.log = [&]() -> Result<ArchivedLog> {
     TRY(other.connect(limit.token()));
     const Result<> paired = repo::require_paired(other, own.url(), limit.token());
-    if (paired || paired.error().code != ErrorCode::kConflict) return log_in(other, limit.token());
-    if (is_configured) return ArchivedLog();  // A copy of the shard may name its original's.
-    return fail(ErrorCode::kConflict, "it goes with another place, of which this may be a copy");
+    if (!paired && paired.error().code == ErrorCode::kConflict)
+      return fail(ErrorCode::kConflict, "it goes with another address, so this may be a copy");
+    if (target.name) found.last_namesake = last_namesake_in(other, target, limit.token()).value_or(Lsn());
+    return log_in(other, limit.token());
   }();
   if (!found.log && shard_id)
     found.named = repo::named_end(other.store(), limit.token()).value_or(found.named);
   return found;
 }
 
-Result<OtherLog> look_into_pinned(Config config, repo::Repository& own) {
+Result<OtherLog> look_into_pinned(Config config, repo::Repository& own, const repo::RestoreTarget& target) {
   TRY(own.connect(interruption()));
   for (const repo::Pin& pin : TRY(repo::list_pins(own, interruption()))) {
     config.repo = pin.url_of_other();
-    if (!config.repo.empty()) return look_into(config, false, own);
+    if (!config.repo.empty()) return look_into(config, own, target);
   }
   return OtherLog();
 }
@@ -105,8 +114,8 @@ Result<> claim_second(const Config& config, const std::string& shard_id, const H
 Result<repo::RestorePlan> plan_beside(const Config& own, const std::optional<Config>& other,
                                       repo::Repository& repository, const repo::RestoreTarget& target,
                                       repo::Planning planning) {
-  const auto [url, read, named] =
-      other ? look_into(*other, true, repository) : TRY(look_into_pinned(own, repository));
+  const auto [url, read, named, last_namesake] =
+      other ? look_into(*other, repository, target) : TRY(look_into_pinned(own, repository, target));
   const ArchivedLog theirs = part_for(target.timeline, read.value_or(ArchivedLog()));
   const bool to_end = !target.lsn && !target.time && !target.name && !target.before_commit;
   const bool names_count =
@@ -115,6 +124,12 @@ Result<repo::RestorePlan> plan_beside(const Config& own, const std::optional<Con
     TRY(await_log(repository, end, upkeep_interval(own) + kLongestUpload));
   repo::RestorePlan plan = TRY(repo::plan_restore(repository, target, {}, planning));
   if (plan.later_log_expired) return plan;
+  if (last_namesake > plan.target) {
+    return fail(
+        ErrorCode::kConflict,
+        "{} shows that the name was used again, at {}. Choose that position there, or {} here, with --to-lsn",
+        url, last_namesake, plan.target);
+  }
   const Timeline newest = plan.archive_history.newest();
   if (names_count && named.timeline == newest && named.position > plan.target)
     return goes_further(url, named.position, repository.url(), plan.target);
@@ -125,7 +140,7 @@ Result<repo::RestorePlan> plan_beside(const Config& own, const std::optional<Con
         "the latter has with --to-lsn {}",
         url, named.timeline.number, repository.url(), plan.target);
   }
-  if (!read && named.timeline != newest) {
+  if (!read && (named.timeline != newest || target.name)) {
     plan.warnings.push_back(fmt::format(
         "{} may know of later commits or of a rollback, and cannot be read: {}", url, read.error().message));
   }

@@ -104,6 +104,23 @@ def test_a_repository_that_is_named_alone_asks_its_twin(new_shard, folder, own_k
     assert "may know of later commits" in str(plan(first)["warnings"])
 
 
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_a_lagging_second_is_known_by_a_name_and_at_another_path(new_shard, folder, is_moved):
+    shard = with_second(new_shard, folder)
+    shard.run("restore-point", "eod")
+    await_second(shard)
+    (folder / "far").rename(folder / "away")
+    pay(shard, 1)
+    shard.run("restore-point", "eod")
+    shard.down()
+    if is_moved:
+        moved = f"second_repo={folder / 'away'}"
+        assert "has the log up to" in shard.refusal("restore", "--second", "--dry-run", "--set", moved)
+    else:
+        (folder / "away").rename(folder / "far")
+        assert "was used again" in shard.refusal("restore", "--second", "--dry-run", "--to-name", "eod")
+
+
 def test_a_restore_from_the_second_needs_only_the_key_that_it_is_given(new_shard, folder):
     key = secret(folder, "key")
     shard = with_second(new_shard, folder, f"second_repo_key_file={key}")
