@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "cli/commands.h"
+#include "cli/old_copy.h"
 #include "cli/other_repository.h"
 #include "cli/output.h"
 #include "cli/shard_link.h"
@@ -11,9 +12,7 @@
 #include "node/config/repo_settings.h"
 #include "node/config/units.h"
 #include "node/parts/settings_keeper.h"
-#include "node/repository/last_place.h"
 #include "node/repository/origin_link.h"
-#include "node/repository/tally_file.h"
 #include "node/roles/carried_numbers.h"
 #include "runtime/task.h"
 
@@ -133,24 +132,6 @@ Result<repo::RestorePlan> make_plan(const RestoreFlags& flags, const Config& con
   if (flags.repo.second) other = TRY(flags.repo.load_for_first());
   if (flags.repo.url.empty() && !config.second_repo.empty()) other = config.for_second();
   return plan_beside(config, other, repository, target, planning);
-}
-
-// What the shard's nodes on this machine have stored, whether or not they run.
-std::uint64_t count_on_disks(const ShardChoice& shard, const std::string& url) {
-  const Result<ShardLink> link = ShardLink::open(shard);
-  if (!link) return 0;
-  std::vector<Config> nodes = {link->config()};
-  if (const std::optional<LocalShard>& local = link->local()) {
-    for (const std::string& name : local->node_names())
-      nodes.push_back(local->node_config(name).value_or(Config()));
-  }
-  std::uint64_t count = 0;
-  for (const Config& node : nodes) {
-    if (node.data_dir.empty()) continue;
-    const TallyFile stored = TallyFile::read(node.data_dir).value_or(TallyFile());
-    count = std::max(count, LastPlace(node).get().url == url ? stored.count : stored.count_of_second(url));
-  }
-  return count;
 }
 
 Result<> restore(const RestoreFlags& flags) {
@@ -310,10 +291,10 @@ std::map<std::string, Json> RepoChoice::ask_nodes(std::string_view operation, co
 }
 
 Result<> RepoChoice::require_no_old_copy(repo::Repository& repository) const {
+  const Config place = TRY(load());
   repo::Tally tally;
-  if (url.empty()) tally.learn(count_on_disks(shard, repository.url()));
-  for (const auto& [node, status] : ask_nodes("status"))
-    tally.learn(status.value("repo_counts", Json::object()).value(repository.url(), std::uint64_t{0}));
+  if (url.empty()) tally.learn(count_on_disks(shard, place));
+  for (const auto& [node, status] : ask_nodes("status")) tally.learn(count_in_status(status, place, second));
   TRY(repository.connect({}));
   if (TRY(tally.is_current(repository.store(), {}))) return {};
   return fail(

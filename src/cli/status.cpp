@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "cli/commands.h"
+#include "cli/old_copy.h"
 #include "cli/output.h"
 #include "cli/slow_commits.h"
 #include "node/admin/routes.h"
@@ -55,8 +56,11 @@ Json node_report(const ShardLink& link, const Survey& survey, const NodeView& no
 }
 
 // A small repository is looked over whole. For the older part of a large one, the primary's findings stand.
-Result<repo::Inspection> look_into_repository(const Config& config, repo::Inspector inspector) {
-  const auto repository = TRY(repo::Repository::open(repository_options(config)));
+Result<repo::Inspection> look_into_repository(const Config& config, std::uint64_t count,
+                                              repo::Inspector inspector) {
+  const auto tally = std::make_shared<repo::Tally>();
+  tally->learn(count);
+  const auto repository = TRY(repo::Repository::open(repository_options(config), tally));
   const std::stop_source impatience;
   const Task timer = start_task("status-timer", [&](const std::stop_token& done) {
     if (sleep_for(kRepositoryPatience, done)) impatience.request_stop();
@@ -109,8 +113,11 @@ void add_repository(Json& report, const Config& config, const NodeView* primary)
     return primary != nullptr ? primary->status.value(field, Json()) : Json();
   };
   const repo::Losses known = admin::losses_in(told("repo_losses"));
+  // The primary itself says if its own address leads to an old copy.
+  const bool is_elsewhere = !told("last_repo").is_null() && told("last_repo").at("url") != config.repo;
+  const std::uint64_t count = is_elsewhere ? count_in_status(primary->status, config, false) : 0;
   const auto seen =
-      look_into_repository(config, repo::Inspector(known, admin::coverage_in(told("repo_coverage"))));
+      look_into_repository(config, count, repo::Inspector(known, admin::coverage_in(told("repo_coverage"))));
   report["repo"] = config.repo;
   report["repo_error"] = seen ? Json() : Json(seen.error().message);
   report["restorable"] = nullptr;
@@ -121,6 +128,12 @@ void add_repository(Json& report, const Config& config, const NodeView* primary)
   report["pins"] = Json::array();
   add_losses(report["problems"], seen ? seen->losses : known);
   if (!seen) {
+    if (count != 0 && seen.error().message.contains("is an old copy")) {
+      report["repo_error"] = fmt::format("the primary uses {}, and this is no other name for it",
+                                         printable(told("last_repo").at("url").get<std::string>()));
+      report["problems"].push_back(fmt::format(
+          "The shard no longer archives to {}. Give this command's file the nodes' `repo`.", config.repo));
+    }
     for (const Json& concern : told("concerns")) {
       if (concern.at("about_repo") == true) report["problems"].push_back(concern.at("text"));
     }

@@ -5,6 +5,7 @@ import re
 import shutil
 
 import pytest
+import s3_stand_in
 from harness import STEADY, Payments, eventually, position, tideline
 from test_repository_reports import copy_of_stopped, put_in_place
 from test_second_repository import (
@@ -60,6 +61,40 @@ def test_a_restore_knows_an_old_copy_while_no_node_answers(lone_node, folder):
     lone_node.run("restore", "--dry-run")
     put_in_place(folder / "old", lone_node.dir / "repo")
     assert "old copy" in lone_node.refusal("restore", "--dry-run")
+
+
+def test_commands_do_not_vouch_for_a_place_that_the_nodes_have_left(new_shard, folder):
+    shard = with_second(new_shard, folder)
+    await_stored_counts(shard)
+    shard.run("cluster", "stop", "n1")
+    with open(shard.dir / "n1.toml", "a") as config:
+        config.write(f'repo = "{folder / "far"}"\nsecond_repo = ""\n')
+    shard.run("cluster", "start", "n1")
+    tideline("backup", "init", "--config", shard.dir / "n1.toml")
+    shard.await_state("n1", "primary")
+    shard.run("backup", "create")
+    eventually("status says so", lambda: "no longer archives" in str(shard.status()["problems"]))
+    assert "old copy" in shard.refusal("backup", "verify", "--work-dir", folder)
+    (folder / "link").symlink_to(folder / "far")
+    shard.run("backup", "verify", "--work-dir", folder, "--set", f"repo={folder / 'link'}")
+
+
+def test_two_repositories_with_one_url_keep_their_own_counts(new_shard, folder):
+    with s3_stand_in.StandIn() as near, s3_stand_in.StandIn() as far:
+        url, key = "s3://bucket/ledger", secret(folder, "secret")
+        settings = [f"second_repo={url}"]
+        for prefix, service in (("", near), ("second_", far)):
+            settings += [f"{prefix}s3_endpoint=http://127.0.0.1:{service.server_port}"]
+            settings += [f"{prefix}s3_access_key=writer", f"{prefix}s3_secret_key_file={key}"]
+        shard = new_shard().up("--repo", url, standbys=0, settings=settings)
+        await_second(shard)
+        shard.run("backup", "init")  # The first's count leaps.
+        shard.run("backup", "create")
+        await_second(shard)
+        await_stored_counts(shard)
+        for which in ([], ["--second"]):
+            shard.run("restore", "--dry-run", *which)
+        shard.down()
 
 
 def test_a_restore_does_not_end_where_the_other_repository_goes_on(new_shard, folder):

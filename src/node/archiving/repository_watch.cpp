@@ -53,8 +53,11 @@ void RepositoryWatch::describe(NodeStatus& status) const {
   status.repository_error = error_;
   status.lacks_second_repo = lacks_second_;
   if (!links_.joined) return;
-  status.repository_counts = {{config_.repo, link_.tally_keeper().tally()->known()},
-                              {config_.second_repo, link_.tally_keeper().tally_of_second()->known()}};
+  const bool share_url = !config_.repo.empty() && config_.repo == config_.second_repo;
+  status.repository_counts = {
+      {share_url ? address_with_endpoint(config_) : config_.repo, link_.tally_keeper().tally()->known()},
+      {share_url ? address_with_endpoint(config_.for_second()) : config_.second_repo,
+       link_.tally_keeper().tally_of_second()->known()}};
   status.repository_counts.erase("");
 }
 

@@ -6,6 +6,11 @@
 
 namespace tideline {
 
+// For a shard whose two repositories have one URL, at different services.
+[[nodiscard]] inline std::string address_with_endpoint(const Config& config) {
+  return config.repo + " at " + config.s3_endpoint;
+}
+
 // Thread-safe.
 class LastPlace {
  public:

@@ -1,0 +1,42 @@
+#include "cli/old_copy.h"
+
+#include "cli/shard_link.h"
+#include "node/repository/last_place.h"
+#include "node/repository/tally_file.h"
+
+namespace tideline::cli {
+
+std::uint64_t count_in_status(const Json& status, const Config& place, bool is_second) {
+  const Json counts = status.value("repo_counts", Json::object());
+  for (const std::string& key : {place.repo, address_with_endpoint(place)}) {
+    if (counts.contains(key)) return counts.at(key);
+  }
+  const Json first = status.value("last_repo", Json());
+  if (first.is_null() || !counts.contains(first.at("url").get<std::string>())) return 0;
+  for (const auto& [url, count] : counts.items()) {
+    if ((first.at("url") != url) == is_second) return count;
+  }
+  return 0;
+}
+
+std::uint64_t count_on_disks(const ShardChoice& shard, const Config& place) {
+  const Result<ShardLink> link = ShardLink::open(shard);
+  if (!link) return 0;
+  std::vector<Config> nodes = {link->config()};
+  if (const std::optional<LocalShard>& local = link->local()) {
+    for (const std::string& name : local->node_names())
+      nodes.push_back(local->node_config(name).value_or(Config()));
+  }
+  std::uint64_t count = 0;
+  for (const Config& node : nodes) {
+    if (node.data_dir.empty()) continue;
+    const TallyFile stored = TallyFile::read(node.data_dir).value_or(TallyFile());
+    const LastPlace::Place first = LastPlace(node).get();
+    const bool is_first =
+        first.url == place.repo && (node.second_repo != place.repo || first.s3_endpoint == place.s3_endpoint);
+    count = std::max(count, is_first ? stored.count : stored.count_of_second(place.repo));
+  }
+  return count;
+}
+
+}  // namespace tideline::cli

@@ -1,0 +1,15 @@
+// How a command learns from the nodes how far a repository has counted; see repo/store/tally.h.
+#pragma once
+
+#include "cli/command.h"
+#include "node/admin/client.h"
+
+namespace tideline::cli {
+
+// Of the repository of `place`, by a node's status. An address that the node does not have may be another
+// name for its first or second, or a place that it has left. Either way that one's count decides.
+[[nodiscard]] std::uint64_t count_in_status(const admin::Json& status, const Config& place, bool is_second);
+// What the shard's nodes on this machine have stored, whether or not they run.
+[[nodiscard]] std::uint64_t count_on_disks(const ShardChoice& shard, const Config& place);
+
+}  // namespace tideline::cli
