@@ -40,6 +40,15 @@ TEST(ShardSettings, RemovingALineLeavesAnEqualValueThatWasSet) {
   EXPECT_EQ(kept(shard, bare), 7);
 }
 
+TEST(ShardSettings, ReplacingEveryMemberIsNoEdit) {
+  for (const SettingValues& older : {file(), file({{"backup_keep", "2"}})}) {
+    StoredSettings shard = follow_files({}, keeping({84, 84}));
+    EXPECT_EQ(kept(shard, {.known = {{"new", older}}}), 84);
+    EXPECT_EQ(kept(shard, {.known = {{"new", older}}}), 84);
+    EXPECT_EQ(kept(shard, {.known = {{"new", file({{"backup_keep", "30"}})}}}), 30);
+  }
+}
+
 TEST(ShardSettings, OneOldFileDoesNotLowerTheRetention) {
   StoredSettings shard;
   EXPECT_EQ(kept(shard, keeping({100, 100, 100})), 100);

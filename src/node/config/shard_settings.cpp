@@ -23,6 +23,33 @@ std::string key_for(const std::string& node, const std::string& key) { return no
 // In `files` too: that a command gave the value, which may equal theirs. No node has such a name.
 std::string key_of_command(const std::string& key) { return key_for("(set)", key); }
 
+// For the schedule, those keys name the members whose files had the agreed value, unless that is the default.
+// Where all of them have been replaced, nobody has edited a file.
+bool all_holders_have_left(const SettingValues& noted, const std::string& key, const MemberFiles& files) {
+  const auto is_holder = [&](const auto& member) { return noted.contains(key_for(member.first, key)); };
+  const auto names_a_holder = [&](const auto& entry) {
+    return entry.first.ends_with(key_for("", key)) && entry.first != key_of_command(key);
+  };
+  return is_of_schedule(key) && std::ranges::any_of(noted, names_a_holder) &&
+         std::ranges::none_of(files.known, is_holder);
+}
+
+// All files now agree on `value`, and did not before.
+void follow_change(StoredSettings& shard, const std::string& key, const std::string& value, bool is_default,
+                   const MemberFiles& files) {
+  bool edited = shard.files.contains(key) && !all_holders_have_left(shard.files, key, files);
+  // A file that has lost a line shows the default. That is no edit of a value that a command gave.
+  if (edited && is_of_schedule(key) && is_default)
+    edited = has(shard.values, key, shard.files[key]) && !shard.files.contains(key_of_command(key));
+  shard.files[key] = value;
+  if (edited) shard.values.erase(key);
+  if (!is_of_schedule(key)) return;
+  shard.values.try_emplace(key, value);
+  std::erase_if(shard.files, [&](const auto& entry) {
+    return entry.first.ends_with(key_for("", key)) && (edited || entry.first != key_of_command(key));
+  });
+}
+
 // The log's buffer is rounded up. The rest of a node takes some too.
 std::uint64_t memory_needed(const Config& config) {
   constexpr std::uint64_t kSpareBytes = 512 * kMiB;
@@ -75,19 +102,10 @@ StoredSettings follow_files(StoredSettings shard, const MemberFiles& files) {
   const SettingValues defaults = Config().shared_values();
   for (const auto& [key, value] : files.known.begin()->second) {
     const auto agrees = [&](const auto& member) { return has(member.second, key, value); };
-    if (!std::ranges::all_of(files.known, agrees) || has(shard.files, key, value)) continue;
-    // A file that has lost a line shows the default. That is no edit of a value that overruled the line.
-    const auto is_from_files = [&] {
-      return has(shard.values, key, shard.files[key]) && !shard.files.contains(key_of_command(key));
-    };
-    const bool edited =
-        shard.files.contains(key) && (!is_of_schedule(key) || !has(defaults, key, value) || is_from_files());
-    shard.files[key] = value;
-    if (edited) {
-      shard.values.erase(key);
-      shard.files.erase(key_of_command(key));
-    }
-    if (is_of_schedule(key)) shard.values.try_emplace(key, value);
+    if (!std::ranges::all_of(files.known, agrees)) continue;
+    if (!has(shard.files, key, value)) follow_change(shard, key, value, has(defaults, key, value), files);
+    if (!is_of_schedule(key) || has(defaults, key, value)) continue;
+    for (const auto& [node, file] : files.known) shard.files[key_for(node, key)] = value;
   }
   return shard;
 }
