@@ -134,6 +134,27 @@ Result<repo::RestorePlan> make_plan(const RestoreFlags& flags, const Config& con
   return plan_beside(config, other, repository, target, planning);
 }
 
+// The folder remembers no command, since every node that takes its origin on would run that.
+Result<> require_access_for_node(ShardChoice shard, const Config& source) {
+  if (source.s3_credentials_command.empty()) return {};
+  shard.settings.clear();
+  const Result<Config> node = shard.load();
+  if (!node) {
+    note(
+        "The folder does not remember s3_credentials_command, so the nodes' own credentials must reach that "
+        "repository.");
+    return {};
+  }
+  const auto repository = repo::Repository::open(origin_options(origin_place(source), *node));
+  const Result<> reached = repository ? (*repository)->connect(interruption()) : fail(repository.error());
+  if (reached) return {};
+  return fail(ErrorCode::kInvalid,
+              "the node could not fetch its pages, since its folder remembers no s3_credentials_command: {}. "
+              "Put that "
+              "in the nodes' files, or use s3_credentials_file",
+              reached.error().message);
+}
+
 Result<> restore(const RestoreFlags& flags) {
   if (flags.into.empty() && !flags.dry_run) {
     return fail(ErrorCode::kInvalid, "name the new data folder with --into DIR, or add --dry-run");
@@ -146,6 +167,7 @@ Result<> restore(const RestoreFlags& flags) {
   const Config config = TRY(flags.repo.load());
   const auto repository = TRY(open_repository(config, kUrgency));
   TRY(flags.repo.require_no_old_copy(*repository));
+  if (flags.demand.given()) TRY(require_access_for_node(flags.repo.shard, config));
   const repo::RestorePlan plan = TRY(make_plan(flags, config, *repository));
   if (!flags.json) {
     fmt::print("{}", describe(plan));
