@@ -17,7 +17,7 @@ Its loosened checks are in [an entry of their own](loosened-checks.md).
 | etcd goes back with its memory | Open (no test). For a snapshot, see [the new rule](keeping-rivals-apart.md) and `test_open_rivals.py` |
 | 0.4.0 expires a kept backup | [Fixed](bugs/old-expiry-took-kept-backups.md) once the upgrade is finished. Open before (no test) |
 | Salvage misses a key that was inserted again | [Fixed](bugs/salvage-missed-truncated-rows.md) |
-| An `UPDATE` that waited | Open: `test_open_conditions.py` |
+| An `UPDATE` that waited | [No bug](bugs/conditions-on-other-rows.md) |
 | `57P01` for a client's first doubled Sync | Not a bug. By `may_await_commit`, the commit and its own Sync have by then been answered with success |
 | The disk rig runs out of memory | [A likely cause](slow-spells.md). Not run on 0.6.0 |
 | A rollback over log of 0.4.0 repeats numbers | Open (no test) |

@@ -14,7 +14,7 @@ An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" i
 | A `CALL` has committed before its error | [Fixed](bugs/a-half-committed-call-invited-a-retry.md) |
 | `40001` on a stalled or full standby | Open: `test_a_query_on_a_full_standby_outlasts_its_catching_up` |
 | More cases of `40001` after DDL | Not a bug. They stand in for [wrong writes](bugs/a-default-partition-took-a-siblings-row.md), and a retry passes |
-| An `UPDATE` that waited decides otherwise | Open: `test_open_conditions.py`. The row's refusals: not checked |
+| An `UPDATE` that waited decides otherwise | [No bug](bugs/conditions-on-other-rows.md). The row's refusals: not checked |
 | Each awaited step pays a round trip | Not a bug: it is the price of [a fix](bugs/answers-without-proof.md) |
 | More known differences | Partly fixed, in [queries](bugs/small-differences-in-queries.md) and [routines](bugs/small-differences-in-routines.md) |
 | `VACUUM FULL`, `COLLATE "C"` and `TRIGGER` have effects | Not a bug: so they have in PostgreSQL. The lost grant is [fixed](bugs/grant-of-trigger-stored-nothing.md) |

@@ -1,6 +1,6 @@
 # A condition is evaluated on other rows than in PostgreSQL
 
-**Open.** Found by the tester of clients, as leads, and then repeated beside PostgreSQL 18. The cases on one table
+**No bug.** Found by the outside check of clients, as leads, and then repeated beside PostgreSQL 18. The cases on one table
 [are fixed](effect-before-a-cheaper-condition.md). In those that remain, PostgreSQL's answer follows its plan.
 
 ## A subquery, after a wait for the row
@@ -39,4 +39,8 @@ Planning both ways, and taking the one with fewer calls, [mended that](effects-r
 
 One more lead did not repeat in the form tried: an upsert that waited for `FOR SHARE` drew once from its sequence, as in PostgreSQL.
 
-**Test** of the first part: `tests/known_issues/test_open_conditions.py`, expected to fail.
+## Why neither is a bug
+
+`test_postgres_judges_the_newest_version_under_one_of_its_plans` runs `NOT EXISTS`, `EXISTS` and `IN` on PostgreSQL, each with and without `IS TRUE`. The two mean the same, and PostgreSQL answers them differently. Ours is its answer without the join, which is the one that its manual describes.
+
+`test_a_join_draws_as_often_as_one_plan_of_postgres` has joins in which we draw more often than PostgreSQL. With `OFFSET 0`, which only stops it from merging the subquery, it draws just as often. Its manual promises no count. That covers merged subqueries. The other joins among [the last 25](effects-ran-for-each-joined-row.md) rest on its manual alone.

@@ -4,7 +4,9 @@
 
 **Cause.** Every set-returning function ran to its end. In a select list, PostgreSQL runs one in SQL row by row.
 
-**Fix.** Its last query pauses, and each row is read under the function's frame, role and settings. A cursor that is older than an open savepoint still runs the call to its end, since a rollback could take away the paused query's tables.
+**Fix.** Its last query pauses, and each row is read under the function's frame, role and settings.
+
+At first, a cursor that was older than an open savepoint still ran the call to its end, since a rollback takes the paused query's locks away, and perhaps its tables. After that rollback it gave rows that it no longer held. Now it pauses too. After the rollback it locks its tables again, and gives `40001` if one has changed.
 
 **Test.** `PausedFunctionTest.*` and `tests/differential/cases/functions_row_by_row.sql`.
 

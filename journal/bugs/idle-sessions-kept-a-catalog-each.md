@@ -15,4 +15,6 @@ A first attempt let go in `client_paused()`, which runs after the wait for the c
 **Tests.** `test_idle_sessions_stay_within_query_memory`, and `GrowingWorkTest.ASessionGoesOnAfterItHasLetGoOfItsCatalog`.
 
 **Cost.** While twelve outdated versions are kept, other sessions prepare those checks in each transaction. That was not measured.
-A session inside a transaction still holds its snapshot's catalog, uncounted.
+A session inside a transaction still holds its snapshot's committed catalog, uncounted.
+
+**Open transactions that have changed the schema** each hold a catalog of their own. It is now charged to the session, so the next such change gets `53200`. One catalog counts for a sixteenth of `query_memory` at most, or nobody could drop a table from a huge schema. The test is `test_open_transactions_stay_within_query_memory`.

@@ -11,4 +11,6 @@ The second copies an object once for each level around it whose keys are out of 
 
 **Test.** `LongCallTest.LooksForInterrupts` counts the looks.
 
-**Cost.** None known. A cast to `jsonb` and the last step of `jsonb_agg` have no session to ask, and still run to their end.
+**Cost.** None known.
+
+A cast to `jsonb` and the last step of `jsonb_agg` had no session to ask, and at first still ran to their end. They now ask through the context that every conversion has. `LongCallTest.*` covers both.

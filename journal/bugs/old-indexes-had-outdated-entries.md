@@ -9,3 +9,7 @@
 **Test.** `tests/cluster/test_upgraded_definitions.py`.
 
 **Cost.** Queries do without the index until then, on upgraded standbys too. A rebuild holds up the table's writers. An index that cannot be built any more is left invalid.
+
+**Two signs were missing.** A function whose pattern is no literal, or that compares a row that it builds, stayed in use until its check had found a wrong entry. Both now count as a changed meaning (`IndexDoubtTest.*`). So more indexes are rebuilt that did not need it, such as one with `substring(x, n)`.
+
+**Open:** 0.5.0 may lead again and write under the mark. It touches no record when it does, so the catalog cannot tell. A fix needs the release of each timeline's primary, and was not attempted. `test_a_rebuilt_index_stays_right_if_the_last_release_leads_again` is expected to fail.

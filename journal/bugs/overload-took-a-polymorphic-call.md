@@ -8,6 +8,8 @@
 
 **Test.** `StoredCallTest.NoOverload*` and `StoredCallTest.Nor*`.
 
-**Cost.** PostgreSQL allows that overload, and its dump has the same flaw. One that 0.5.0 let in stays.
+**Cost.** PostgreSQL allows that overload, and its dump has the same flaw.
+
+**One that 0.5.0 let in** now makes `pg_dump` fail until it is renamed. The same trial runs when it asks for a function's standard body, which it does for each. Refusing in `pg_get_viewdef` would have missed checks and defaults, and hidden the view from whoever must mend it. The test is `test_no_dump_gives_a_call_to_an_old_overload`.
 
 **Rejected.** Judging by signatures alone. It would refuse `f(text)` beside a view that passes an integer.

@@ -4,7 +4,7 @@
 
 **Cause.** A key got a new oid only if its turn among others changed.
 
-**Fix.** It also gets one if the transaction has named it. The keys of partitioned tables keep their oids, and so the choice.
+**Fix.** It also gets one if the transaction has named it. The keys of partitioned tables keep their oids, so the choices go by an alias for them, which a rollback takes back. Just erasing the choice would have lost it at `ROLLBACK TO`.
 
 **Test.** `tests/differential/cases/changes_under_open_calls.sql`.
 

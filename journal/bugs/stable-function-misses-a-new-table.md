@@ -4,8 +4,10 @@
 
 **Cause.** A stable function has its caller's snapshot, and the catalog goes with the snapshot.
 
-**Fix.** Open, and not attempted.
+**Fix.** After its transaction's own DDL, it gets the newest definitions with its caller's snapshot, as in PostgreSQL. Rows that were loaded into a tree have no versions, so they would show through that snapshot. It therefore reads no index that was built since, and refuses a table that was rewritten since, which PostgreSQL shows as empty.
 
-**Test.** `test_a_stable_function_sees_a_table_that_its_statement_has_made`, an expected failure.
+**Test.** `NewerDefinitionTest.*`.
 
-**Cost.** Such a function must be `VOLATILE`.
+**Cost.** Two loads of the catalog, where there was one. A rewritten table gives `0A000`, or `40001` if another session may have made its tree.
+
+**Rejected.** Adding only the new objects to the old catalog: they may refer to columns and indexes that it lacks. Reading no index at all: each lookup would scan its table after any DDL.

@@ -4,8 +4,8 @@
 
 **Cause.** So that views of 0.5.0 load, the merged column may stand for the left side. Grouping cannot tell it from `b.id`, as both have one slot.
 
-**Fix.** Open. Undoing that would make stored views unreadable, which is worse.
+**Fix.** Binding notes where a new view names the right side itself, and grouping lets only the merged column stand for the left side. The reverse, `a.id` grouped by `b.id`, had passed too.
 
-**Test.** `test_a_view_cannot_show_the_ungrouped_side_of_using`, an expected failure.
+**Test.** `tests/differential/cases/grouping_keys.sql`.
 
-**Cost.** The value is equal, but may lose its scale.
+**Cost.** None. As in 0.5.0, a view may still show `id` and group by `a.id`, so that its dump loads.

@@ -181,6 +181,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"server_version", "18.0 (Tideline)", nullptr, true},
     {"server_version_num", "180000", nullptr},
     {"session_authorization", "", nullptr, true},
+    {"plpgsql.variable_conflict", "error", choice, false, "error, use_variable, use_column"},
     {"session_replication_role", "origin", fixed},
     {"standard_conforming_strings", "on", fixed, true, kTrue},
     {"statement_timeout", "0", duration},
@@ -463,6 +464,8 @@ void Settings::derive_effects() {
   effects_.confirms_at_commit = value_of("tideline.confirm") == "commit";
   effects_.wants_warnings = value_of("client_min_messages") != "error";
   effects_.wants_notices = effects_.wants_warnings && value_of("client_min_messages") != "warning";
+  const std::string& conflict = value_of("plpgsql.variable_conflict");
+  effects_.prefers_variables = conflict == "error" ? std::nullopt : std::optional(conflict == "use_variable");
   format_.extra_float_digits = std::stoi(value_of("extra_float_digits"));
   format_.iso_intervals = value_of("IntervalStyle") == "iso_8601";
   changed_ = true;

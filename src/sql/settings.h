@@ -41,7 +41,8 @@ class Settings {
     bool wants_notices = true;
     bool wants_warnings = true;
     bool is_replica = false;
-    std::string binding;  // All the values that have a say in how a text binds.
+    std::optional<bool> prefers_variables;  // To columns of the same name.
+    std::string binding;                    // All the values that have a say in how a text binds.
   };
   struct Shown {
     std::string name;

@@ -51,6 +51,7 @@ struct Activity {
   std::uint64_t transaction = 0;         // Zero until it writes; from then on it holds clean-up back.
   Lsn oldest_snapshot;                   // Holds clean-up back; Lsn::max() without one.
   std::vector<std::uint64_t> waits_for;  // Sessions.
+  bool waits_for_row = false;
 };
 
 struct DatabaseStatistics {

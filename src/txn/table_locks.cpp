@@ -259,6 +259,18 @@ void Waits::after_table_release(TableLock released) {
   if (table.strong == 0 && table.queue.empty()) tables_.erase(released.table);
 }
 
+std::vector<ListedTableLock> Waits::table_locks() const {
+  const std::lock_guard guard(mutex_);
+  std::vector<ListedTableLock> all;
+  for (const Waiter* waiter : sessions_) {
+    if (waiter->wanted) all.push_back({waiter->session, waiter->wanted->table, waiter->wanted->mode, false});
+    const std::shared_lock latch(waiter->table_latch);
+    for (const TableLock held : waiter->table_locks)
+      all.push_back({waiter->session, held.table, held.mode, true});
+  }
+  return all;
+}
+
 void Waits::add_table_blockers(const Waiter& waiter, Courtesy courtesy,
                                std::vector<const Waiter*>& found) const {
   any_table_blocker(waiter, courtesy, [&](const Waiter* blocker) {

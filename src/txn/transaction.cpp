@@ -355,6 +355,10 @@ bool Transaction::unlock_advisory(const AdvisoryLock& lock) {
 
 void Transaction::unlock_all_advisory() { state_->database.waits.unlock_all_advisory(state_->waiter); }
 
+std::vector<ListedTableLock> Transaction::all_table_locks() const {
+  return state_->database.waits.table_locks();
+}
+
 std::vector<ListedAdvisoryLock> Transaction::all_advisory_locks() const {
   state_->looked = true;
   return state_->database.waits.advisory_locks();

@@ -47,6 +47,13 @@ enum class Insertion : std::uint8_t {
 enum class LockMode : std::uint8_t { kRead, kLockRows, kWrite, kBlockWrites, kBlockRowLocks, kExclusive };
 constexpr bool is_strong(LockMode mode) { return mode >= LockMode::kBlockWrites; }
 
+struct ListedTableLock {
+  std::uint64_t session = 0;
+  std::uint64_t table = 0;
+  LockMode mode{};
+  bool granted = false;
+};
+
 // PostgreSQL's four. An erasure takes the last, and so should an update that changes a unique column.
 enum class RowLock : std::uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate };
 
@@ -328,6 +335,7 @@ class Transaction {
   bool unlock_advisory(const AdvisoryLock& lock);
   void unlock_all_advisory();
   [[nodiscard]] std::vector<ListedAdvisoryLock> all_advisory_locks() const;  // Of all sessions.
+  [[nodiscard]] std::vector<ListedTableLock> all_table_locks() const;        // Likewise.
 
   // A sequence is a tree, created or well-known, that is used for nothing else. Its values ignore
   // rollbacks, and a failover may skip some. Empty when the sequence is exhausted.

@@ -146,6 +146,7 @@ std::vector<Activity> Waits::activity() const {
     one.oldest_snapshot = waiter->oldest_snapshot.load();
     for (const Waiter* blocker : blockers(*waiter, Courtesy::kToEarlier))
       one.waits_for.push_back(blocker->session);
+    one.waits_for_row = waiter->queue && !one.waits_for.empty();
   }
   return all;
 }

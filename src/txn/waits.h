@@ -129,6 +129,7 @@ class Waits {
   [[nodiscard]] Result<> lock_table(Waiter& waiter, TableLock lock, Duration patience);
   [[nodiscard]] Duration first_patience() const { return first_patience_; }
   void release_tables(Waiter& waiter, std::size_t keep);
+  [[nodiscard]] std::vector<ListedTableLock> table_locks() const;
 
   [[nodiscard]] Result<bool> lock_advisory(Waiter& waiter, const AdvisoryLock& lock, bool waits);
   bool unlock_advisory(Waiter& waiter, const AdvisoryLock& lock);

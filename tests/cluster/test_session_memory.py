@@ -4,6 +4,7 @@ import contextlib
 import re
 from pathlib import Path
 
+import psycopg
 import pytest
 from harness import connect
 
@@ -41,6 +42,33 @@ def test_idle_sessions_stay_within_query_memory(small_node, session):
             idle = pool.enter_context(connect(conninfo, autocommit=True))
             idle.execute("CREATE TEMP TABLE due ON COMMIT DROP AS SELECT day FROM entries WHERE day = 5")
     assert most_memory_mib(small_node) - before <= ALLOWED_MIB
+
+
+def test_open_transactions_stay_within_query_memory(small_node, session):
+    columns = ", ".join(f"attribute_{n} text" for n in range(100))
+    for day in range(300):
+        session.execute(f"CREATE TABLE entries_{day} ({columns})")
+    before, conninfo = most_memory_mib(small_node), small_node.conninfo()
+    with contextlib.ExitStack() as pool:
+        with contextlib.suppress(psycopg.errors.OutOfMemory):
+            for _ in range(300):
+                opened = pool.enter_context(contextlib.closing(connect(conninfo)))
+                opened.execute("CREATE TEMP TABLE due (n int)")
+        session.execute("INSERT INTO entries_0 DEFAULT VALUES")
+    assert most_memory_mib(small_node) - before <= ALLOWED_MIB
+
+
+def test_deferred_checks_of_updated_rows_keep_no_memory(session):
+    key = "int REFERENCES accounts INITIALLY DEFERRED"
+    session.execute(f"""CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1);
+        CREATE TABLE entries (id int PRIMARY KEY, payer {key}, payee {key}, posted bool);
+        CREATE FUNCTION balanced() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER balances AFTER INSERT ON entries INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION balanced()""")
+    session.execute(
+        "INSERT INTO entries SELECT generate_series(1, 200000), 1, 1; UPDATE entries SET posted = true"
+    )
+    assert session.execute("SELECT count(*) FROM entries WHERE posted").fetchall() == [(200000,)]
 
 
 def test_a_set_clause_keeps_no_memory(session):

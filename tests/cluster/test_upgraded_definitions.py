@@ -1,8 +1,11 @@
 """Indexes, checks, views and grants that an earlier release stored."""
 
+import subprocess
+
 import psycopg
 import pytest
 from harness import connect, eventually, running_release
+from postgres import postgres_program
 
 
 def state_of(shard, text):
@@ -188,3 +191,16 @@ def test_a_grant_of_trigger_holds_once_the_upgrade_is_finished(new_shard, privil
     assert shard.heard("node", "finish-upgrade").returncode == 0
     shard.sql(f"GRANT {privileges} ON payments TO migrator")
     assert shard.sql("SELECT has_table_privilege('migrator', 'payments', 'TRIGGER')") == [(True,)]
+
+
+@pytest.mark.parametrize("caller", ["VIEW v AS SELECT f(0)", "TABLE v (n int CHECK (f(n) > 0))"])
+def test_no_dump_gives_a_call_to_an_old_overload(new_shard, caller):
+    function = "CREATE FUNCTION f(x {}) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1';"
+    overloads = function.format("int") + function.format("text")
+    shard = upgraded(new_shard, f"{function.format('anyelement')} CREATE {caller}; {overloads}")
+    dump = [postgres_program("pg_dump"), shard.conninfo()]
+    refused = subprocess.run(dump, capture_output=True, text=True)
+    assert refused.returncode != 0
+    assert "v would call another overload of f" in refused.stderr
+    shard.sql("ALTER FUNCTION f(int) RENAME TO g")
+    subprocess.run(dump, capture_output=True, check=True)

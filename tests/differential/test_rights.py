@@ -182,22 +182,55 @@ def test_a_lost_right_counts_neither_under_an_old_snapshot_nor_in_the_past(new_s
         assert readable_at(meanwhile) - without_rights == set(), take
 
 
-def test_only_a_role_that_may_write_something_fills_temporary_tables_without_limit(lone_node):
+def test_only_a_role_with_some_grant_fills_temporary_tables_without_limit(lone_node):
     admin = Peer(lone_node.conninfo())
-    given(admin, "CREATE USER auditor PASSWORD 'secret' IN ROLE pg_read_all_data; CREATE TABLE t (n int)")
-    auditor = Peer(f"{lone_node.conninfo()} user=auditor password=secret")
-    given(auditor, "CREATE TEMP TABLE small AS SELECT generate_series(1, 40000) AS n")
+    given(admin, "CREATE USER visitor PASSWORD 'secret'; CREATE TABLE t (n int); CREATE VIEW v AS SELECT 1")
+    visitor = Peer(f"{lone_node.conninfo()} user=visitor password=secret")
+    given(visitor, "CREATE TEMP TABLE small AS SELECT generate_series(1, 40000) AS n")
     large = "CREATE TEMP TABLE large AS SELECT repeat('x', 1000) FROM small"
     for write in (
         large,
         "ALTER TABLE small ALTER n TYPE text USING repeat('x', 1000)",
         "CREATE INDEX ON small (lpad(n::text, 1000))",
     ):
-        assert auditor.run(write).state == "42501", write
-    given(admin, "GRANT INSERT ON t TO auditor")
-    given(auditor, f"{large}; DROP TABLE large")
-    given(admin, "REVOKE INSERT ON t FROM auditor")
-    assert auditor.run(large).state == "42501"
+        assert visitor.run(write).state == "42501", write
+    for right in (
+        "INSERT ON t",
+        "SELECT ON t",
+        "SELECT ON v",
+        "pg_read_all_data",
+        "TEMP ON DATABASE tideline",
+    ):
+        given(admin, f"GRANT {right} TO visitor")
+        given(visitor, f"{large}; DROP TABLE large")
+        given(admin, f"REVOKE {right} FROM visitor")
+        assert visitor.run(large).state == "42501"
+
+
+def test_a_reader_can_be_kept_from_temporary_tables(lone_node, postgres):
+    def outcomes(conninfo):
+        admin = Peer(conninfo)
+        right = f"TEMPORARY ON DATABASE {admin.connection.db.decode()}"
+        given(admin, "CREATE USER onlooker PASSWORD 'secret' IN ROLE pg_read_all_data")
+        for change in (
+            f"REVOKE {right} FROM PUBLIC",
+            f"GRANT {right} TO onlooker",
+            f"REVOKE {right} FROM onlooker",
+            f"GRANT {right} TO PUBLIC",
+        ):
+            given(admin, change)
+            reader = Peer(f"{conninfo} user=onlooker password=secret")
+            reader.run(f"GRANT {right} TO onlooker")
+            yield reader.run("BEGIN; CREATE TEMP TABLE t (n int); ROLLBACK").state
+            yield admin.run("SELECT has_database_privilege('onlooker', current_database(), 'TEMP')").rows
+            yield admin.run("""SELECT split_part(item, '/', 1) FROM pg_database,
+                unnest(coalesce(datacl, acldefault('d', datdba))::text[]) item
+                WHERE datname = current_database() AND item ~ '^(onlooker)?=' ORDER BY 1""").rows
+        given(admin, "DROP USER onlooker")
+
+    theirs = list(outcomes(postgres))
+    assert theirs[::3] == ["42501", "00000"] * 2
+    assert list(outcomes(lone_node.conninfo())) == theirs
 
 
 def test_a_role_that_is_made_again_does_not_reach_the_sessions_of_the_dropped_one(lone_node):

@@ -141,6 +141,23 @@ def test_a_subquery_judges_the_version_that_was_waited_for(lone_node, postgres):
         assert behind(lone_node.conninfo(), CHANGES_OF_ACCOUNTS[0], update.format("")) == theirs, condition
 
 
+def test_postgres_judges_the_newest_version_under_one_of_its_plans(lone_node, postgres):
+    """The forms mean the same, but PostgreSQL makes a join only of the plain one."""
+    for condition in [
+        "NOT EXISTS (SELECT FROM waited_plans p WHERE p.id = plan AND overdraft = 0)",
+        "EXISTS (SELECT FROM waited_plans p WHERE p.id = plan)",
+        "plan IN (SELECT id FROM waited_plans)",
+    ]:
+        forms = [
+            f"UPDATE waited_accounts SET held = 1 WHERE ({condition}) {test} RETURNING id"
+            for test in ("", "IS TRUE")
+        ]
+        joined, filtered = (behind(postgres, CHANGES_OF_ACCOUNTS[0], form) for form in forms)
+        assert joined != filtered, condition
+        for form in forms:
+            assert behind(lone_node.conninfo(), CHANGES_OF_ACCOUNTS[0], form) == filtered, form
+
+
 def test_a_condition_outside_a_locking_subquery_limits_what_it_locks(lone_node, postgres):
     for conninfo in (postgres, lone_node.conninfo()):
         holder, other = Peer(conninfo), Peer(conninfo)

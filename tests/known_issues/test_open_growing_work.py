@@ -1,16 +1,9 @@
 """Open bugs in which sessions take memory or processor time without a bound."""
 
-import contextlib
-import re
 from pathlib import Path
 
-import psycopg
 from harness import connect
 from known_issues import known_issue, shows_the_bug
-
-
-def most_memory_mib(node):
-    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node.pid('n1')}/status").read_text())[1]) // 1024
 
 
 def ticks_of(node, session, statement):
@@ -19,8 +12,7 @@ def ticks_of(node, session, statement):
         return int(user) + int(system)
 
     before = ticks()
-    with contextlib.suppress(psycopg.errors.QueryCanceled):
-        session.execute(statement)
+    session.execute(statement)
     return ticks() - before + 1
 
 
@@ -40,27 +32,11 @@ def test_the_work_of_a_new_column_is_linear_in_partitioned_partitions(lone_node)
         assert many / 480 <= 2 * few / 60
 
 
-@known_issue("a cast to jsonb does not look for a cancel")
-def test_a_timeout_ends_a_cast_to_jsonb(lone_node):
-    cast = "SELECT ('[' || repeat('1.5,', 3000000) || '1]')::jsonb IS NULL"
+@known_issue("a sum of mixed scales cannot take a row back, so each frame is added up anew")
+def test_the_work_of_a_sliding_frame_is_linear(lone_node):
+    query = """SELECT sum(round(n, n % 2)) OVER (ORDER BY n ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)
+        FROM generate_series(1, {}) n"""
     with connect(lone_node.conninfo(), autocommit=True) as session:
-        whole = ticks_of(lone_node, session, cast)
-        session.execute(f"SET statement_timeout = {3 * whole}")  # A tick is 10 ms.
-        cut_short = ticks_of(lone_node, session, cast)
+        few, many = (ticks_of(lone_node, session, query.format(rows)) for rows in (1000, 8000))
     with shows_the_bug():
-        assert cut_short <= whole * 2 / 3
-
-
-@known_issue("no budget counts the catalog of an open transaction")
-def test_open_transactions_stay_within_query_memory(new_shard):
-    node = new_shard().up(standbys=0, settings=["query_memory=64MiB"])
-    columns = ", ".join(f"attribute_{n} text" for n in range(100))
-    with connect(node.conninfo(), autocommit=True) as session:
-        for day in range(300):
-            session.execute(f"CREATE TABLE entries_{day} ({columns})")
-    before, conninfo = most_memory_mib(node), node.conninfo()
-    with contextlib.ExitStack() as pool, contextlib.suppress(psycopg.errors.OutOfMemory):
-        for _ in range(300):
-            pool.enter_context(contextlib.closing(connect(conninfo))).execute("CREATE TEMP TABLE due (n int)")
-    with shows_the_bug():
-        assert most_memory_mib(node) - before <= 3 * 64
+        assert many / 8000 <= 2 * few / 1000

@@ -1,29 +1,9 @@
 """Open bugs in which the product does less than one page of the manual says."""
 
-from harness import connect, eventually, sql
+from harness import eventually, sql
 from known_issues import known_issue, shows_the_bug
 from messages import Wire, query
 from postgres import running_postgres
-
-
-@known_issue("pg_locks leaves out the locks of tables")
-def test_pg_locks_shows_a_locked_table(lone_node):
-    lone_node.sql("CREATE TABLE t (id int)")
-    with connect(lone_node.conninfo()) as session:
-        session.execute("LOCK t")
-        modes = session.execute("SELECT mode FROM pg_locks WHERE relation = 't'::regclass").fetchall()
-    with shows_the_bug():
-        assert modes == [("AccessExclusiveLock",)]
-
-
-@known_issue("plpgsql.variable_conflict is accepted and ignored")
-def test_variable_conflict_decides_an_ambiguous_name(lone_node):
-    lone_node.sql("CREATE TABLE t (id int)")
-    with Wire(lone_node.conninfo()) as session:
-        assert "E" not in dict(session.ask(query("SET plpgsql.variable_conflict = use_column")))
-        replies = dict(session.ask(query("DO 'DECLARE id int; BEGIN PERFORM id FROM t; END'")))
-    with shows_the_bug():
-        assert "E" not in replies
 
 
 @known_issue("a qualified name gets 40001 for a newer namesake on the search path")

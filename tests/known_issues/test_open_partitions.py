@@ -26,12 +26,3 @@ def test_a_locked_partition_leaves_its_siblings_free(lone_node):
         job.execute("LOCK may")
         with shows_the_bug():
             assert state_of(lone_node, "SET lock_timeout = '1s'; INSERT INTO bills VALUES (6)") == "00000"
-
-
-@known_issue("a partitioned table's key is not made anew when its column changes its type")
-def test_a_change_of_type_ends_set_constraints(lone_node):
-    lone_node.sql(BILLS)
-    migration = """BEGIN; SET CONSTRAINTS owned DEFERRED; ALTER TABLE bills ALTER owner TYPE bigint;
-        INSERT INTO bills VALUES (5, 9); ROLLBACK"""
-    with shows_the_bug():
-        assert state_of(lone_node, migration) == "23503"

@@ -44,5 +44,55 @@ TEST_F(CallersSnapshotTest, EarlierWritesOfTheCallingFunctionShow) {
   }
 }
 
+class NewerDefinitionTest : public EngineTest {
+ protected:
+  NewerDefinitionTest() {
+    given(R"(CREATE TABLE t AS SELECT 1 AS n; SET enable_seqscan = off;
+      CREATE TABLE p (k int, n int) PARTITION BY LIST (k); CREATE INDEX ON p (n);
+      CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1); CREATE TABLE p2 AS SELECT 2 AS k, 1 AS n;
+      CREATE FUNCTION run(ddl text) RETURNS text LANGUAGE plpgsql AS $$BEGIN EXECUTE ddl; RETURN ''; END$$;
+      CREATE FUNCTION ask(query text) RETURNS text STABLE LANGUAGE plpgsql
+        AS 'DECLARE r text; BEGIN EXECUTE query INTO r; RETURN r; END')");
+  }
+
+  std::string after(std::string_view ddl, std::string_view query) {
+    std::string answer = sql(fmt::format("BEGIN; SELECT ask(run($${}$$) || $${}$$)", ddl, query));
+    given("ROLLBACK");
+    return answer;
+  }
+};
+
+TEST_F(NewerDefinitionTest, ShowsWithoutTheNewerRows) {
+  EXPECT_EQ(after("CREATE TABLE made ()", "SELECT to_regclass('made')"), "made");
+  EXPECT_EQ(after("CREATE TABLE made AS TABLE t; CREATE INDEX ON made (n)",
+                  "SELECT count(*) FROM made WHERE n = 1"),
+            "0");
+  EXPECT_EQ(after("ALTER TABLE t ADD m int DEFAULT 5; UPDATE t SET n = 2", "SELECT n + m FROM t"), "6");
+  EXPECT_EQ(after("TRUNCATE t; INSERT INTO t VALUES (2)", "SELECT count(*) FROM t"), "0");
+  EXPECT_EQ(after("DROP TABLE t", "TABLE t"), "42P01");
+  EXPECT_EQ(after("UPDATE p2 SET n = 2; ALTER TABLE p ATTACH PARTITION p2 DEFAULT",
+                  "SELECT count(*) FROM p WHERE n = 1"),
+            "1");
+}
+
+TEST_F(NewerDefinitionTest, ARewrittenTableIsRefused) {
+  EXPECT_EQ(after("UPDATE t SET n = 2; ALTER TABLE t ALTER n TYPE text", "TABLE t"), "0A000");
+}
+
+TEST_F(NewerDefinitionTest, ANameIsFoundWithoutAQuery) {
+  given(R"(CREATE FUNCTION is_there(name text) RETURNS bool STABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN to_regclass(name) IS NOT NULL; END')");
+  expect({{"SELECT is_there(run('CREATE TABLE made ()') || 'made')", "t"}});
+}
+
+TEST_F(NewerDefinitionTest, AnotherSessionsNewTreesAreNotRead) {
+  given(R"(BEGIN; DECLARE c CURSOR FOR SELECT ask('SELECT count(*) FROM t WHERE n = 1');
+           DECLARE d CURSOR FOR SELECT ask('SELECT n FROM p2'); CREATE TABLE made ())");
+  EXPECT_EQ(TestSession(node)(R"(UPDATE t SET n = 2; CREATE INDEX ON t (n);
+                                 UPDATE p2 SET n = 2; ALTER TABLE p2 ALTER n TYPE text)"),
+            "ALTER TABLE");
+  expect({{"FETCH c", "1"}, {"FETCH d", "40001"}});
+}
+
 }  // namespace
 }  // namespace tideline::sql_test

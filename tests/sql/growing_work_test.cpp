@@ -2,6 +2,8 @@
 #include "engine_fixture.h"
 #include "expression_fixture.h"
 #include "sql/catalog/store.h"
+#include "sql/expr/aggregate.h"
+#include "sql/expr/function.h"
 
 namespace tideline::sql_test {
 namespace {
@@ -94,7 +96,8 @@ TEST_F(GrowingWorkTest, NestedStarsAreRefusedBeforeTheyMultiply) {
 TEST(LongCallTest, LooksForInterrupts) {
   struct Counting : Environment {
     void check_interrupts() override { ++checks; }
-    int checks = 0;
+    void check_conversion() const override { ++checks; }
+    mutable int checks = 0;
   };
   const auto checks_in = [](std::string_view call, const std::string& text) {
     TestExpressions expressions;
@@ -114,6 +117,20 @@ TEST(LongCallTest, LooksForInterrupts) {
   constexpr std::string_view kReadZones = "to_timestamp(t, repeat('TZH ', 5000))";
   EXPECT_GT(checks_in(kReadZones, zones), checks_in(kReadZones, "") + 100);
   EXPECT_GT(checks_in("to_jsonb(t::json)", nested), 100);
+  EXPECT_GT(checks_in("t::jsonb", nested), 100);
+}
+
+TEST(LongCallTest, TheLastStepOfJsonbAggLooksForInterrupts) {
+  struct Cancelled : FormatContext {
+    void check_conversion() const override { throw SqlError(sqlstate::kQueryCanceled, "cancelled"); }
+  };
+  const Cancelled session;
+  Expr call{.kind = ExprKind::kAggregate, .type = TypeId::kJsonb, .args = {make_column(TypeId::kInt4, 0)}};
+  call.function = FunctionTable::built_in().overloads("jsonb_agg").data();
+  const std::unique_ptr<Accumulator> gathered = make_accumulator(call);
+  for (int i = 0; i < 10'000; ++i) gathered->add(std::array{Value::integer(i)}, session);
+  Arena arena;
+  EXPECT_THROW((void)gathered->result(arena), SqlError);
 }
 
 }  // namespace

@@ -27,11 +27,25 @@ TEST_F(PausedFunctionTest, LendsItsOwnersRightsOnlyToItsOwnQuery) {
   EXPECT_EQ(TestSession(node, "clerk")("SELECT who()"), "42501");
 }
 
-TEST_F(PausedFunctionTest, OutlastsTheRollbackOfItsTable) {
+TEST_F(PausedFunctionTest, PausesUnderASavepointThatIsNewerThanItsCursor) {
+  expect({{"BEGIN; DECLARE c CURSOR FOR SELECT claim(); SAVEPOINT s; FETCH c", "1"}});
+  EXPECT_EQ(TestSession(node)("SELECT claim()"), "2;3");
+  expect({{"ROLLBACK TO s; FETCH c", "2"}});
+  EXPECT_EQ(TestSession(node)("SELECT claim()"), "1;3");
+  EXPECT_EQ(TestSession(node)("SET lock_timeout = 1; TRUNCATE jobs"), "55P03");
+}
+
+TEST_F(PausedFunctionTest, FailsOnceARollbackHasTakenItsTable) {
   expect({{R"(BEGIN; DECLARE c CURSOR FOR SELECT claim(); SAVEPOINT s;
               TRUNCATE jobs; INSERT INTO jobs VALUES (7), (8); FETCH c)",
            "7"},
-          {"ROLLBACK TO s; FETCH ALL c", "8"}});
+          {"ROLLBACK TO s; FETCH ALL c", "40001"}});
+}
+
+TEST_F(PausedFunctionTest, FailsIfItsTableChangedWhileARollbackLeftItUnlocked) {
+  given("BEGIN; DECLARE c CURSOR FOR SELECT claim(); SAVEPOINT s; FETCH c; ROLLBACK TO s");
+  EXPECT_EQ(TestSession(node)("TRUNCATE jobs"), "TRUNCATE TABLE");
+  expect({{"FETCH c", "40001"}});
 }
 
 }  // namespace

@@ -84,5 +84,15 @@ TEST_F(StoredCallTest, AParameterInADeclarationIsNotTheTableOfItsName) {
   expect({{"ALTER TABLE account ADD note text", "ALTER TABLE"}, {"DROP TABLE account", "DROP TABLE"}});
 }
 
+TEST_F(StoredCallTest, NoCallerChoosesWhatADefinersNamesMean) {
+  given(R"(CREATE ROLE clerk LOGIN; CREATE TABLE t AS SELECT 1 AS id;
+    CREATE FUNCTION f(id int) RETURNS int SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT id FROM t); END')");
+  const std::string_view call = "SET plpgsql.variable_conflict = use_variable; SELECT f(2)";
+  EXPECT_EQ(sql(call), "2");
+  EXPECT_EQ(TestSession(node, "clerk")(call), "42702");
+  given("ALTER FUNCTION f SET plpgsql.variable_conflict = use_column");
+  EXPECT_EQ(TestSession(node, "clerk")(call), "1");
+}
+
 }  // namespace
 }  // namespace tideline::sql_test

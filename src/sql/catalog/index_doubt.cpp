@@ -3,9 +3,64 @@
 #include "sql/catalog/old_patterns.h"
 #include "sql/catalog/routine.h"
 #include "sql/parser/tokens.h"
+#include "sql/types/text.h"
 
 namespace tideline::sql {
 namespace {
+
+// Finds in a body a pattern that is no literal, or a row that is made in a comparison. A string is the word
+// "'".
+class OperandSigns {
+ public:
+  void add(const std::string& last, const std::string& word) {
+    if (std::exchange(follows_pattern_, false) && word == "|") found_ = true;
+    if (expects_pattern_ && word != "*") {
+      found_ = found_ || (word != "'" && (word.empty() || !is_digit(word[0])));
+      follows_pattern_ = std::exchange(expects_pattern_, false);
+    }
+    const bool closed_row = std::exchange(closed_row_, false);
+    if (closed_row && compares(word)) found_ = true;
+    if (word == "(") {
+      const bool is_row = last == "row" || last.empty() || !is_letter(last[0]) || last == "return" ||
+                          last == "select" || last == "from" || last == "if" || last == "when";
+      open_.push_back({.takes_pattern = last == "substring" || last.starts_with("regexp_"),
+                       .may_be_row = is_row,
+                       .is_row = last == "row",
+                       .is_compared = is_compared_});
+    } else if (word == ")" && !open_.empty()) {
+      closed_row_ = open_.back().is_row;
+      found_ = found_ || (closed_row_ && open_.back().is_compared);
+      open_.pop_back();
+    } else if ((word == "," || word == "from") && !open_.empty()) {
+      expects_pattern_ = std::exchange(open_.back().takes_pattern, false);
+      if (word == ",") open_.back().is_row = open_.back().may_be_row;
+    }
+    if (word == "~") expects_pattern_ = true;
+    if (word != "row" && word != "(") is_compared_ = compares(word) && last != ":";
+  }
+
+  [[nodiscard]] bool found() const { return found_; }
+
+ private:
+  struct Parenthesis {
+    bool takes_pattern;
+    bool may_be_row;
+    bool is_row;
+    bool is_compared;
+  };
+
+  static bool compares(const std::string& word) {
+    return word == "=" || word == "<" || word == ">" || word == "!" || word == "in" || word == "is" ||
+           word == "from";
+  }
+
+  std::vector<Parenthesis> open_;
+  bool expects_pattern_ = false;
+  bool follows_pattern_ = false;
+  bool is_compared_ = false;
+  bool closed_row_ = false;
+  bool found_ = false;
+};
 
 // A body is only text, so this goes by its words, and errs towards doubt.
 class Signs {
@@ -52,6 +107,7 @@ class Signs {
     bool assigns_to_field = false;
     bool in_targets = false;  // At the start of a statement, or after INTO.
     std::string last;
+    OperandSigns operands;
     Tokens tokens(routine.body);
     for (std::string_view token = tokens.next(); !token.empty(); token = tokens.next()) {
       const std::string word = is_string_token(token) ? "'" : name_in(token);
@@ -67,9 +123,10 @@ class Signs {
       const bool begins = last == ";" || last == "begin" || last == "then" || last == "else" ||
                           last == "loop" || last == "into" || last == "strict";
       in_targets = begins || (in_targets && (word == "," || last == ","));
+      operands.add(last, word);
       last = word;
     }
-    has_changed_ = has_changed_ || (has_record && assigns_to_field);
+    has_changed_ = has_changed_ || operands.found() || (has_record && assigns_to_field);
   }
 
   const Catalog& catalog_;

@@ -21,7 +21,9 @@ enum class ObjectKind : char {
   kTable = 't',
   kSubscription = 'u',
   kView = 'v',
-  kName = 'z',  // These hold nothing: their keys make creators of one name wait. It stays the last.
+  kName = 'z',  // These hold nothing: their keys make creators of one name wait.
+  // No release scans the keys from kName on, so the older ones ignore this.
+  kTemporaryGrantee = '~',
 };
 
 // A kind of object that version 1 lacks. It has an `oid`, a `kKind`, and fields() beside it.

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -214,6 +215,7 @@ inline constexpr Privileges kReferences = 64;
 inline constexpr Privileges kCreate = 256;
 inline constexpr Privileges kExecute = 512;
 inline constexpr Privileges kTrigger = 1024;
+inline constexpr Privileges kTemporary = 2048;
 }  // namespace privilege
 
 // What all that has an owner has in common.
@@ -345,6 +347,8 @@ struct Catalog {
   std::map<Oid, std::shared_ptr<const Sequence>> sequences;
   std::map<Oid, std::shared_ptr<const View>> views;
   std::map<std::string, StoredRole, std::less<>> roles;
+  // Of TEMPORARY on the database: the roles that were granted it, and kEveryRole if PUBLIC has lost it.
+  std::set<Oid> temporary_exceptions;
   std::map<std::pair<Oid, std::string>, RelationName> names;  // By schema and name.
   std::map<Oid, Bytes> table_records;  // To tell which tables the next version can share.
   // See namespaces.h. The built-in schemas and types are in neither.
@@ -361,6 +365,9 @@ struct Catalog {
 
   // Whether no node of 0.4.0 can load it.
   [[nodiscard]] bool shuts_out_last_release() const { return upgraded || casing != Casing::kAscii; }
+  [[nodiscard]] bool grants_temporary(Oid grantee) const {
+    return temporary_exceptions.contains(grantee) != (grantee == kEveryRole);
+  }
   // Null when absent.
   [[nodiscard]] const RelationName* find_name(Oid schema, std::string_view name) const;
   [[nodiscard]] const Table* find_table(Oid oid) const;

@@ -182,6 +182,10 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
       add_table(*catalog, table, row->value);
     }
   }
+  const Bytes grantees = key_of(ObjectKind::kTemporaryGrantee);
+  txn::Cursor exceptions = transaction.scan(snapshot, kObjectTree, {.from = grantees});
+  while (const txn::Row* row = must(exceptions.next()))
+    catalog->temporary_exceptions.insert(load<Oid>(&row->key[1]));
   for (const auto& [table, if_unbound] : unbound) {
     bind_expressions(*table, *catalog, if_unbound);
     find_doubts(*table, *catalog);
@@ -192,6 +196,18 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
   map_partitions(*catalog);
   if (catalog->publishing) catalog->publishing->find_tables(*catalog);
   return catalog;
+}
+
+std::size_t unshared_bytes(const Catalog& catalog) {
+  constexpr std::size_t kEntryBytes = 160;
+  constexpr std::size_t kViewBytes = 2 * kKiB;
+  std::size_t bytes =
+      kViewBytes * catalog.views.size() +
+      kEntryBytes *
+          (catalog.names.size() + catalog.tables.size() + catalog.types.size() + catalog.routines.size() +
+           2 * (catalog.sequences.size() + catalog.roles.size() + catalog.schemas.size()));
+  for (const auto& [oid, record] : catalog.table_records) bytes += record.size();
+  return bytes;
 }
 
 std::uint64_t catalogs_loaded() { return load_count(); }
@@ -267,6 +283,11 @@ void CatalogWriter::put_upgrade_mark() {
   (void)must(transaction_.insert(snapshot, kObjectTree, key_of(ObjectKind::kUpgradeMark), {}));
 }
 
+void CatalogWriter::grant_temporary(Oid grantee, bool granted) {
+  const Bytes key = object_key(ObjectKind::kTemporaryGrantee, grantee);
+  granted == (grantee == kEveryRole) ? erase_row(key) : put_row(key, {});
+}
+
 void CatalogWriter::erase(const Table& table) {
   erase_row(object_key(ObjectKind::kTable, table.oid));
   erase_history(transaction_, table);
@@ -274,7 +295,10 @@ void CatalogWriter::erase(const Table& table) {
 void CatalogWriter::erase(const Sequence& sequence) {
   erase_row(object_key(ObjectKind::kSequence, sequence.oid));
 }
-void CatalogWriter::erase(const StoredRole& role) { erase_row(key_of(ObjectKind::kRole, role.name)); }
+void CatalogWriter::erase(const StoredRole& role) {
+  erase_row(key_of(ObjectKind::kRole, role.name));
+  grant_temporary(role.oid, false);
+}
 
 Bytes CatalogWriter::object_key(ObjectKind kind, Oid oid) { return key_of(kind, bytes_of(oid)); }
 

@@ -30,7 +30,9 @@ inline constexpr TreeId kDescriptionTree = txn::catalog_tree(4);    // See table
 // What `snapshot` sees. Shares unchanged tables with `previous`, which may be null.
 [[nodiscard]] CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snapshot,
                                       const Catalog* previous);
-// How often this process has called that. Each call takes time by the size of the whole catalog.
+// About what it holds beyond the objects that its versions share.
+[[nodiscard]] std::size_t unshared_bytes(const Catalog& catalog);
+// How often this process has loaded one. Each load takes time by the size of the whole catalog.
 [[nodiscard]] std::uint64_t catalogs_loaded();
 
 // Of the table's record, which `snapshot` must see.
@@ -71,6 +73,7 @@ class CatalogWriter {
   void put_shard_id(const std::string& id);
   void put_casing(Casing casing);
   void put_upgrade_mark();
+  void grant_temporary(Oid grantee, bool granted);
   void erase(const Table& table);
   void erase(const Sequence& sequence);
   void erase(const StoredRole& role);

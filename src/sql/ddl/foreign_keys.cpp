@@ -183,6 +183,16 @@ std::set<Oid> drop_keys_of(SchemaChange& change, std::vector<Oid> children, Oid 
   return detached;
 }
 
+// The first that has a constraint of that name.
+Oid schema_of_constraint(const Runtime& runtime, const Catalog& catalog, const PgQuery__RangeVar& name) {
+  for (const Oid schema : runtime.schemas_meant(catalog, name.schemaname)) {
+    for (const auto& [oid, table] : catalog.tables) {
+      if (table->schema == schema && table->has_constraint(name.relname)) return schema;
+    }
+  }
+  throw SqlError(sqlstate::kUndefinedObject, "constraint \"{}\" does not exist", name.relname);
+}
+
 }  // namespace
 
 const Table& TableEditor::lock_related(Oid table, txn::LockMode mode) {
@@ -360,8 +370,12 @@ void TableEditor::renew_retyped_keys() {
     std::optional<Table> other = child == table_.oid ? std::nullopt : std::optional(stop_writes(child));
     std::vector<ForeignKey>& keys = other ? other->foreign_keys : table_.foreign_keys;
     const auto key = std::ranges::find(keys, oid, &ForeignKey::oid);
+    if (key == keys.end()) continue;
     // The keys of partitions name one another by oid.
-    if (key == keys.end() || key->inherited_from != 0 || (other ? *other : table_).is_partitioned()) continue;
+    if (key->inherited_from != 0 || (other ? *other : table_).is_partitioned()) {
+      if (was_named(oid)) change_.runtime.events.rename(oid, change_.new_oid());
+      continue;
+    }
     (void)stop_writes(key->parent);
     std::rotate(key, key + 1, keys.end());
     keys.back().oid = change_.new_oid();
@@ -481,12 +495,9 @@ void set_constraints(Runtime& runtime, const PgQuery__ConstraintsSetStmt& statem
   };
   for (const Node* node : NODES(statement, constraints)) {
     const std::string name = node->range_var->relname;
-    bool exists = false;
+    const Oid schema = schema_of_constraint(runtime, *catalog, *node->range_var);
     for (const auto& [oid, table] : catalog->tables) {
-      if (!table->has_constraint(name)) continue;
-      const RelationName* visible = runtime.resolve(*catalog, node->range_var->schemaname, table->name);
-      if (visible == nullptr || visible->oid != oid) continue;
-      exists = true;
+      if (table->schema != schema || !table->has_constraint(name)) continue;
       const auto key = std::ranges::find(table->foreign_keys, name, &ForeignKey::name);
       const auto trigger = std::ranges::find(table->triggers, name, &Trigger::constraint_name);
       if (key != table->foreign_keys.end() && key->deferrable) {
@@ -497,7 +508,6 @@ void set_constraints(Runtime& runtime, const PgQuery__ConstraintsSetStmt& statem
         throw SqlError(sqlstate::kWrongObjectType, "constraint \"{}\" is not deferrable", name);
       }
     }
-    if (!exists) throw SqlError(sqlstate::kUndefinedObject, "constraint \"{}\" does not exist", name);
   }
   runtime.events.set_deferred(named, deferred);
 }

@@ -71,8 +71,13 @@ class Grant {
     for (const Node* node : NODES(statement_, privileges)) {
       const std::string_view name = node->access_priv->priv_name;
       if (name == "connect" && granting()) continue;
+      if (name == "temporary" || name == "temp") {
+        on_temporary_objects();
+        continue;
+      }
       if (name != "create" || std::ranges::count(roles, kEveryRole) > 0)
-        throw unsupported("a privilege on a database other than GRANT CONNECT and a role's CREATE");
+        throw unsupported(
+            "a privilege on a database other than TEMPORARY, GRANT CONNECT and a role's CREATE");
       set_flag(&StoredRole::can_create_schemas, "the database");
     }
   }
@@ -80,9 +85,19 @@ class Grant {
  private:
   [[nodiscard]] bool granting() const { return statement_.is_grant != 0; }
 
-  void set_flag(bool StoredRole::* flag, std::string_view object) {
+  void require_superuser(std::string_view object) {
     if (!change_.user().superuser)
       throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for {}", object);
+  }
+
+  void on_temporary_objects() {
+    require_superuser("the database");
+    change_.lock_roles();
+    for (const Oid grantee : grantees()) change_.grant_temporary(grantee, granting());
+  }
+
+  void set_flag(bool StoredRole::* flag, std::string_view object) {
+    require_superuser(object);
     for (const Node* grantee : NODES(statement_, grantees)) {
       if (grantee->role_spec->roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC) continue;
       StoredRole role = lock_role(change_, *grantee->role_spec);

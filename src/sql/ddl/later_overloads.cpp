@@ -89,10 +89,7 @@ class TrialLoad {
   ParameterTypes no_parameters_;
 };
 
-void require_same_calls(SchemaChange& change, const auto& user, const Routine& called) {
-  Runtime& runtime = change.runtime;
-  if (runtime.take_snapshot().catalog_version() != change.catalog().version && runtime.mode.repeatable())
-    throw definition_conflict();
+bool loads_with_same_calls(Runtime& runtime, const auto& user, const Routine& called) {
   const ActingRole acting(runtime, listing_of(runtime.catalog()).system_owner);
   const std::size_t settings = runtime.settings.mark();
   runtime.settings.set("search_path", "pg_catalog", true);
@@ -104,7 +101,31 @@ void require_same_calls(SchemaChange& change, const auto& user, const Routine& c
     if (!error.state.starts_with("42") && !error.state.starts_with("22")) throw;
   }
   runtime.settings.roll_back_to(settings);
-  if (keeps_calls) return;
+  return keeps_calls;
+}
+
+bool has_namesakes(const Catalog& catalog, const Routine& routine) {
+  return catalog.routine_names.count({routine.schema, routine.name}) > 1;
+}
+
+void for_each_dumped_caller(const Catalog& catalog, const Routine& called, const auto& visit) {
+  const auto among = [&](const auto& users) {
+    for (const auto& [oid, user] : users) {
+      if (types_used_by(*user).contains(called.oid) &&
+          !schema_name(catalog, user->schema).starts_with(kTemporarySchemaAlias))
+        visit(*user);
+    }
+  };
+  among(catalog.views);
+  among(catalog.tables);
+  among(catalog.routines);
+}
+
+void require_same_calls(SchemaChange& change, const auto& user, const Routine& called) {
+  Runtime& runtime = change.runtime;
+  if (runtime.take_snapshot().catalog_version() != change.catalog().version && runtime.mode.repeatable())
+    throw definition_conflict();
+  if (loads_with_same_calls(runtime, user, called)) return;
   throw unsupported(fmt::format("an overload of {} that {} would call once it is loaded from a dump",
                                 called.name, user.name))
       .with_hint("Give the function another name, or drop what calls the older one first.");
@@ -123,22 +144,29 @@ void require_calls_keep_their_functions(SchemaChange& change, const Catalog& see
     const Routine* before = find_routine(seen, oid);
     if (before != nullptr && fit_same_calls(*before, *newcomer)) continue;
     const auto [first, end] = catalog.routine_names.equal_range({newcomer->schema, newcomer->name});
-    if (std::next(first) == end) continue;
+    if (!has_namesakes(catalog, *newcomer)) continue;
     const bool is_own = changed.contains(oid);
     for (const Routine* called : std::views::values(std::ranges::subrange(first, end))) {
       if (!takes_many_types(*called)) continue;
-      const auto check = [&](const auto& users) {
-        for (const auto& [its_oid, user] : users) {
-          if ((is_own || changed.contains(its_oid)) && types_used_by(*user).contains(called->oid) &&
-              !schema_name(catalog, user->schema).starts_with(kTemporarySchemaAlias))
-            require_same_calls(change, *user, *called);
-        }
-      };
-      check(catalog.views);
-      check(catalog.tables);
-      check(catalog.routines);
+      for_each_dumped_caller(catalog, *called, [&](const auto& user) {
+        if (is_own || changed.contains(user.oid)) require_same_calls(change, user, *called);
+      });
     }
   }
+}
+
+void require_dump_keeps_calls(Runtime& runtime, Oid function) {
+  const CatalogPtr catalog = runtime.shared_catalog();
+  const Routine* called = find_routine(*catalog, function);
+  if (called == nullptr || !takes_many_types(*called) || !has_namesakes(*catalog, *called)) return;
+  StatementFrame frame(runtime.services.workspace, runtime.account);
+  const Runtime::InFrame entered(runtime, frame);
+  for_each_dumped_caller(*catalog, *called, [&](const auto& user) {
+    if (loads_with_same_calls(runtime, user, *called)) return;
+    throw unsupported(
+        fmt::format("a dump from which {} would call another overload of {}", user.name, called->name))
+        .with_hint("Give one of the functions another name.");
+  });
 }
 
 }  // namespace tideline::sql

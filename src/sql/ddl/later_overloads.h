@@ -9,5 +9,7 @@ namespace tideline::sql {
 // At the end of a statement that began under `seen`. Throws 0A000 if a stored call would now load as another.
 void require_calls_keep_their_functions(SchemaChange& change, const Catalog& seen,
                                         const std::set<Oid>& changed, const std::set<Oid>& relied_on);
+// The same for the calls of a function that is being dumped, since 0.5.0 let such overloads in.
+void require_dump_keeps_calls(Runtime& runtime, Oid function);
 
 }  // namespace tideline::sql

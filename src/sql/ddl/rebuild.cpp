@@ -100,11 +100,13 @@ void load_sorted(Runtime& runtime, Sorter& sorter, TreeId tree, const Table& tab
     throw duplicate_in_build(runtime, table, *index, write.key);
   };
   WriteBuffer buffer;
-  for (sorter.finish(); sorter.next();) {
+  bool has_rows = false;
+  for (sorter.finish(); sorter.next(); has_rows = true) {
     buffer.add(txn::BatchWrite::kLoad, sorter.record().key, sorter.record().payload);
     if (buffer.full()) buffer.flush(runtime, snapshot, tree, insert);
   }
   buffer.flush(runtime, snapshot, tree, insert);
+  if (has_rows) runtime.mode.loaded_trees[tree] = snapshot.view().own_writes;
 }
 
 // Whether the transaction's own snapshot has the newest rows.

@@ -234,10 +234,12 @@ Oid SchemaChange::make_temporary_schema() {
 void SchemaChange::rely_on_schema(const Object& object) {
   rely_on(object.schema);
   const Oid temporary = runtime.temporary_schema;
-  if (temporary != 0 && object.schema == temporary && !is_drop &&
-      !has_some_right_to_write(runtime, catalog()))
-    draw_ration(runtime, kKiB + runtime.frame().text.size());
   const Object* before = temporary != 0 ? find_object_with_oid(runtime.catalog(), object.oid) : nullptr;
+  if (temporary != 0 && object.schema == temporary && !is_drop) {
+    if (before == nullptr && !runtime.may_create_temporary(catalog()))
+      throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied to create temporary objects");
+    if (is_rationed(runtime, catalog())) draw_ration(runtime, kKiB + runtime.frame().text.size());
+  }
   if (before != nullptr && (before->schema == temporary) != (object.schema == temporary))
     throw SqlError(sqlstate::kFeatureNotSupported, "cannot move objects into or out of temporary schemas");
 }

@@ -137,6 +137,10 @@ class SchemaChange {
     writer_.put(object);
     runtime.catalog_changed_unshown();
   }
+  void grant_temporary(Oid grantee, bool granted) {
+    writer_.grant_temporary(grantee, granted);
+    runtime.catalog_changed();
+  }
   void erase(const auto& object) {
     changed_.insert(object.oid);
     writer_.erase(object);

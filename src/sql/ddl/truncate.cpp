@@ -113,8 +113,7 @@ void fire_deferred_triggers(Runtime& runtime, const PgQuery__TruncateStmt& state
       }
     }
   });
-  runtime.events.set_deferred(deferred, false);
-  runtime.events.set_deferred(deferred, true);
+  runtime.events.run_now(deferred);
 }
 
 }  // namespace

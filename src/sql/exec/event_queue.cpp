@@ -60,9 +60,17 @@ EventQueue::EventQueue(Runtime& runtime)
 EventQueue::~EventQueue() = default;
 
 bool EventQueue::Choices::defer(const QueuedEvent::Head& head) const {
-  if (!head.deferrable) return false;
-  const auto found = named.find(head.source);
-  return found != named.end() ? found->second : all.value_or(head.initially_deferred);
+  return head.deferrable && of(head.source).value_or(head.initially_deferred);
+}
+
+std::optional<bool> EventQueue::Choices::of(Oid source) const {
+  const auto found = named.find(name_of(source));
+  return found != named.end() ? found->second : all;
+}
+
+Oid EventQueue::Choices::name_of(Oid source) const {
+  const auto found = std::ranges::find(aliases.rbegin(), aliases.rend(), source, &std::pair<Oid, Oid>::first);
+  return found != aliases.rend() ? found->second : source;
 }
 
 // What is deferred is decided when the statement ends, and then follows what the statements inside it have
@@ -117,12 +125,11 @@ void EventQueue::run_immediate(const txn::Snapshot& snapshot) {
 }
 
 // A trigger may defer more, for the next round. Its own SET CONSTRAINTS does not find those of this one.
-void EventQueue::run_deferred(bool commits) {
+void EventQueue::run_deferred(bool commits, std::span<const Oid> also) {
   const auto is_due = [&](const Backlog& backlog) {
-    if (commits) return true;
+    if (commits || std::ranges::count(also, backlog.source) > 0) return true;
     // What a trigger has deferred anew waits for the commit.
-    const auto named = choices_.named.find(backlog.source);
-    return !(named != choices_.named.end() ? named->second : choices_.all.value_or(true));
+    return !choices_.of(backlog.source).value_or(true);
   };
   std::optional<Runtime::SeenByCallees> seen_by_stable_triggers;
   for (std::vector<Backlog> due;; due.clear()) {
@@ -136,10 +143,15 @@ void EventQueue::run_deferred(bool commits) {
       const auto covers = [&](const Backlog& backlog) {
         return backlog.source == event.head.source && backlog.first <= number;
       };
-      if (std::ranges::none_of(due, covers) || checks.has_later(number, event, superseding_)) return;
+      if (std::ranges::none_of(due, covers)) return;
       if (event.head.kind == QueuedEvent::kTrigger && !seen_by_stable_triggers)
         seen_by_stable_triggers.emplace(runtime_);
-      run(event);
+      try {
+        run(event);
+      } catch (const SqlError& error) {
+        // Asked only now, since knowing that takes memory for each row.
+        if (error.state != kForeignKeyViolation || !checks.has_later(number, event, superseding_)) throw;
+      }
     });
   }
 }
@@ -148,12 +160,15 @@ void EventQueue::set_deferred(Sources sources, bool deferred) {
   used_ = true;
   earlier_choices_.try_emplace(level_, choices_);
   if (sources) {
-    for (const Oid source : *sources) choices_.named[source] = deferred;
+    for (const Oid source : *sources) choices_.named[choices_.name_of(source)] = deferred;
   } else {
-    choices_ = {.all = deferred};
+    choices_.all = deferred;
+    choices_.named.clear();
   }
   if (!deferred) run_deferred(false);
 }
+
+void EventQueue::run_now(std::span<const Oid> sources) { run_deferred(false, sources); }
 
 bool EventQueue::is_acting_on(const Table& table) const {
   for (const Action* action = action_; action != nullptr; action = action->around) {
@@ -189,6 +204,7 @@ void EventQueue::roll_back_to(Mark mark) noexcept {
   deferred_.truncate(mark.deferred_events);
   const auto undone = earlier_choices_.lower_bound(mark.level);
   if (undone != earlier_choices_.end()) choices_ = std::move(undone->second);
+  choices_.aliases.resize(mark.aliases);
   earlier_choices_.erase(undone, earlier_choices_.end());
   level_ = mark.level;
   backlogs_ = std::move(mark.backlogs);

@@ -31,9 +31,12 @@ class EventQueue {
   // As SET CONSTRAINTS has made them.
   struct Choices {
     [[nodiscard]] bool defer(const QueuedEvent::Head& head) const;
+    [[nodiscard]] std::optional<bool> of(Oid source) const;
+    [[nodiscard]] Oid name_of(Oid source) const;
 
     std::optional<bool> all;
     std::map<Oid, bool> named;
+    std::vector<std::pair<Oid, Oid>> aliases;  // See rename(). The last for a source holds.
   };
 
  public:
@@ -41,6 +44,7 @@ class EventQueue {
     std::uint64_t deferred_events = 0;
     std::uint64_t level = 0;
     std::vector<Backlog> backlogs;
+    std::size_t aliases = 0;
   };
 
   // While it lives, no trigger may alter these tables, nor any that a cascade writes meanwhile.
@@ -87,14 +91,18 @@ class EventQueue {
   // SET CONSTRAINTS, for these keys and triggers. Nothing stands for ALL.
   using Sources = std::optional<std::span<const Oid>>;
   void set_deferred(Sources sources, bool deferred);
-  [[nodiscard]] bool was_named(Oid source) const { return choices_.named.contains(source); }
+  // Runs what these have deferred so far, and leaves the choices as they are.
+  void run_now(std::span<const Oid> sources);
+  [[nodiscard]] bool was_named(Oid source) const { return choices_.named.contains(choices_.name_of(source)); }
+  // For a key that keeps its oid but counts as new: choices go by `unused` instead, until a rollback.
+  void rename(Oid source, Oid unused) { choices_.aliases.emplace_back(source, unused); }
   // Throws 55006 while the table's writes have events, which its present definition shaped.
   void require_none_pending(const Table& table, std::string_view action) const;
   // Whether a key's action is just writing the table, or one above it.
   [[nodiscard]] bool is_acting_on(const Table& table) const;
 
   // Begins a savepoint's level, which lasts until it is released.
-  [[nodiscard]] Mark mark() { return {deferred_.size(), ++level_, backlogs_}; }
+  [[nodiscard]] Mark mark() { return {deferred_.size(), ++level_, backlogs_, choices_.aliases.size()}; }
   void roll_back_to(Mark mark) noexcept;
   // As in PostgreSQL, an outer savepoint then undoes its SET CONSTRAINTS only with an earlier one of its own.
   void release(const Mark& mark) noexcept;
@@ -103,7 +111,7 @@ class EventQueue {
   void open_backlog(const QueuedEvent::Head& head);
   void defer(const QueuedEvent& event);
   void run_immediate(const txn::Snapshot& snapshot);
-  void run_deferred(bool commits);
+  void run_deferred(bool commits, std::span<const Oid> also = {});
   void run(const QueuedEvent& event);
   void run_for_key(const QueuedEvent& event);
   // Null if the key has been dropped.

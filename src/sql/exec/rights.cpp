@@ -54,6 +54,11 @@ const Object* Runtime::with_rights(const Catalog& in, const Object& object) cons
   return &newest == &in || object.oid < kFirstUserOid ? &object : find_object_with_oid(newest, object.oid);
 }
 
+bool Runtime::may_create_temporary(const Catalog& in) const {
+  return rights(in).grants_temporary(kEveryRole) || rights(in).grants_temporary(role_oid) ||
+         role(in).superuser;
+}
+
 const StoredRole& Runtime::role(const Catalog& in) const {
   const StoredRole* found = rights(in).find_role(role_oid);
   if (found == nullptr)

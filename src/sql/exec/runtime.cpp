@@ -79,20 +79,42 @@ void Runtime::enter(StatementFrame& inner) {
       caller.execution != nullptr ? &caller.execution->snapshot : caller.callers_snapshot;
   inner.bars_writes = caller.bars_writes;
   inner.is_for_index = caller.is_for_index;
-  inner.outlasts_savepoint = caller.outlasts_savepoint;
   frame_ = &inner;
 }
 
 bool Runtime::is_current(const CatalogView& view, std::uint64_t version) const {
-  return view.catalog && view.catalog->version == version && !view.only_writes &&
+  return view.catalog && view.catalog->version == version && !view.only_for &&
          view.edits == (transaction.changed_catalog() ? catalog_edits_ : 0);
 }
 
 bool Runtime::has_newest_catalog() { return is_current(frame_->view_, must(transaction.catalog_version())); }
 
+CatalogView Runtime::load_own_catalog(const txn::Snapshot& snapshot, const Catalog* previous) {
+  CatalogPtr loaded = load_catalog(transaction, snapshot, previous);
+  // However large the catalog is, some sessions must be able to change it.
+  const std::size_t bytes =
+      std::min<std::size_t>(unshared_bytes(*loaded), services.workspace.budget.limit() / 16);
+  return {.catalog = std::move(loaded),
+          .edits = catalog_edits_,
+          .memory = std::make_shared<MemoryCharge>(&account, bytes)};
+}
+
+CatalogView Runtime::view_for_earlier(const txn::Snapshot& snapshot) {
+  const CatalogPtr seen = load_catalog(transaction, snapshot, frame_->view_.catalog.get());
+  const txn::Snapshot present = must(transaction.snapshot());
+  CatalogView view = load_own_catalog(present, seen.get());
+  std::set<TreeId> own_loads;
+  for (const auto& [tree, writes] : mode.loaded_trees) {
+    if (writes > snapshot.view().own_writes) own_loads.insert(tree);
+  }
+  view.newer_trees =
+      std::make_shared<NewerTrees>(find_newer_trees(transaction, present, *seen, *view.catalog, own_loads));
+  return view;
+}
+
 void Runtime::refresh(CatalogView& view, const txn::Snapshot& snapshot) {
   if (transaction.changed_catalog()) {
-    view = {load_catalog(transaction, snapshot, view.catalog.get()), catalog_edits_};
+    view = load_own_catalog(snapshot, view.catalog.get());
   } else {
     view = {services.catalogs.get(transaction, snapshot), 0};
     earlier_view_ = {};
@@ -116,17 +138,24 @@ void Runtime::take_newest_catalog() {
   frame_->label_catalogs_.clear();
 }
 
+void Runtime::take_own_definitions() {
+  if (!transaction.changed_catalog() || frame_->view_.edits == catalog_edits_ ||
+      frame_->callers_snapshot == nullptr || frame_->bars_writes || frame_->is_for_index)
+    return;
+  const AsOf as_caller(*this, transaction.share(transaction, *frame_->callers_snapshot));
+  (void)take_snapshot();
+}
+
 // A stable function has its caller's snapshot, which may be older than the transaction's own DDL.
 void Runtime::follow(const txn::Snapshot& snapshot) {
   const std::uint64_t writes = snapshot.view().own_writes;
   if (!frame_->fixed_snapshot_) {
     writes_with_all_edits_ = std::min(writes_with_all_edits_, writes);
   } else if (transaction.changed_catalog() && writes < writes_with_all_edits_) [[unlikely]] {
-    if (earlier_view_.only_writes != writes || earlier_view_.edits != catalog_edits_ ||
-        earlier_view_.catalog->version != snapshot.catalog_version()) {
-      earlier_view_ = {.catalog = load_catalog(transaction, snapshot, frame_->view_.catalog.get()),
-                       .edits = catalog_edits_,
-                       .only_writes = writes};
+    const std::pair moment(snapshot.catalog_version(), writes);
+    if (earlier_view_.only_for != moment || earlier_view_.edits != catalog_edits_) {
+      earlier_view_ = view_for_earlier(snapshot);
+      earlier_view_.only_for = moment;
     }
     frame_->view_ = earlier_view_;
     return;
@@ -245,7 +274,20 @@ void Runtime::require_not_replaced(const Catalog& seen, const Object& relation) 
   }
 }
 
+bool Runtime::has_newer_index(const Table& table) const {
+  const NewerTrees* newer = frame_->view_.newer_trees.get();
+  return newer != nullptr &&
+         newer->tables_with_indexes.contains(lineage_of(*shared_catalog(), table).back()->oid);
+}
+
 void Runtime::require_rows_of_snapshot(const Table& table) const {
+  if (const auto& newer = frame_->view_.newer_trees; newer && newer->tables.contains(table.oid)) {
+    if (newer->tables.at(table.oid) == LoadedBy::kPerhapsAnother) throw changed_definition(table);
+    throw unsupported(
+        fmt::format("reading \"{}\" in a stable function whose statement began before its rewrite",
+                    table.name))
+        .with_hint("Make the function VOLATILE.");
+  }
   const auto is_newer = [&](const Table* each) {
     return std::ranges::count(mode.newer_tables, each->tree) > 0;
   };
@@ -293,9 +335,13 @@ void Runtime::require_writable(std::string_view action) const {
                                     : "This node is a standby. Connect to the primary to write.");
 }
 
-void Runtime::check_interrupts() {
+void Runtime::check_conversion() const {
   if (killed_.stop_requested()) throw terminated();
   must(transaction.check_interrupt());
+}
+
+void Runtime::check_interrupts() {
+  check_conversion();
   if (current_task() == task_) client.send_overdue(statement_started);  // Helpers come here too.
 }
 

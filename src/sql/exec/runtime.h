@@ -73,8 +73,9 @@ struct TransactionMode {
   bool has_outwaited_snapshot = false;  // Its snapshot lacks what tideline_await_lsn() waited for.
   // Under REPEATABLE READ, an index that the transaction built holds rows newer than its snapshot.
   bool built_index = false;
-  std::vector<TreeId> newer_tables;  // Likewise those that it rewrote, if they had changed since.
-  std::string as_of;                 // The moment that it has gone back to, if any.
+  std::vector<TreeId> newer_tables;              // Likewise those that it rewrote, if they had changed since.
+  std::map<TreeId, std::uint64_t> loaded_trees;  // Each with the number of writes that came before its rows.
+  std::string as_of;                             // The moment that it has gone back to, if any.
 
   [[nodiscard]] bool repeatable() const { return isolation == IsolationLevel::kRepeatableRead; }
   [[nodiscard]] bool in_past() const { return !as_of.empty(); }
@@ -145,6 +146,8 @@ class Runtime final : public Environment {
   [[nodiscard]] bool has_newest_catalog();
   // Makes it so. Before the first query that takes no snapshot, which a LOCK may yet have to precede.
   void take_newest_catalog();
+  // For a stable function: catalog() becomes the one that its queries would have.
+  void take_own_definitions();
   // Whether a subscription writes through this session.
   [[nodiscard]] bool is_replica() const { return settings.effects().is_replica; }
   // Whether the statement stands for one row's change on a publisher. It then changes one row at most, even
@@ -180,8 +183,10 @@ class Runtime final : public Environment {
   void require_unchanged(const Catalog& seen, const Object& table);
   // Throws 40001 if it is gone, its schema has been renamed, or its name in `seen` now means another.
   void require_not_replaced(const Catalog& seen, const Object& relation);
-  // Throws 40001 for one of TransactionMode::newer_tables.
+  // Throws 40001 or 0A000 if it was rewritten with rows that are newer than the snapshot.
   void require_rows_of_snapshot(const Table& table) const;
+  // Whether that holds for an index of it, or of a partition that may share its plan.
+  [[nodiscard]] bool has_newer_index(const Table& table) const;
 
   // The labels of enums and the constraints of domains are the newest, however old the snapshot.
   // take_snapshot() sees to that; a statement calls this when it goes on after a wait or a pause.
@@ -215,6 +220,7 @@ class Runtime final : public Environment {
   // Or will, from its first query on.
   [[nodiscard]] bool reads_past() const { return mode.in_past() || !settings.effects().as_of.empty(); }
 
+  [[nodiscard]] bool may_create_temporary(const Catalog& in) const;
   [[nodiscard]] bool may_in_schema(const Catalog& in, Oid schema, Privileges any_of) const;
 
   // Those of search_path that exist and that the role may use; `implicit` adds pg_catalog.
@@ -223,6 +229,8 @@ class Runtime final : public Environment {
   [[nodiscard]] std::vector<Oid> relation_path(const Catalog& in) const;
   // It knows pg_temp. Throws 0A000 for that of another session.
   [[nodiscard]] std::optional<Oid> schema_named(const Catalog& in, std::string_view name) const;
+  // The one that is named, or else relation_path(). Throws 42501.
+  [[nodiscard]] std::vector<Oid> schemas_meant(const Catalog& in, std::string_view schema) const;
   // These give null when it is absent. An empty `schema` stands for the search path. Throws 42501.
   [[nodiscard]] const RelationName* resolve(const Catalog& in, std::string_view schema,
                                             std::string_view name) const;
@@ -264,6 +272,7 @@ class Runtime final : public Environment {
     require_not_for_index();
     return transaction_time;
   }
+  void check_conversion() const override;
   void check_interrupts() override;
   void grow_plan(std::ptrdiff_t bytes) override;
   void sleep(Duration duration) override;
@@ -288,6 +297,7 @@ class Runtime final : public Environment {
   MemoryAccount account{services.workspace.budget};
   Client& client;
   const std::string database_name;
+  Oid login_oid = 0;
   Oid role_oid = 0;
   Oid user_oid = 0;  // CURRENT_USER. The same, except under an ActingRole.
   txn::Transaction transaction;
@@ -315,10 +325,11 @@ class Runtime final : public Environment {
   [[nodiscard]] std::optional<Oid> parse_routine_name(TypeId kind, std::string_view text) const;
   [[nodiscard]] std::optional<std::string> routine_name(TypeId kind, Oid oid) const;
   [[nodiscard]] bool is_current(const CatalogView& view, std::uint64_t version) const;
+  [[nodiscard]] CatalogView load_own_catalog(const txn::Snapshot& snapshot, const Catalog* previous);
+  [[nodiscard]] CatalogView view_for_earlier(const txn::Snapshot& snapshot);
   void refresh(CatalogView& view, const txn::Snapshot& snapshot);
   void follow(const txn::Snapshot& snapshot);
   void take_labels_of(const CatalogPtr& newer);
-  [[nodiscard]] std::vector<Oid> schemas_meant(const Catalog& in, std::string_view schema) const;
   [[nodiscard]] const Catalog& rights(const Catalog& in) const;
   [[nodiscard]] const Object* with_rights(const Catalog& in,
                                           const Object& object) const;  // Null once dropped.
@@ -332,7 +343,7 @@ class Runtime final : public Environment {
   StatementFrame outermost_{services.workspace, account};
   StatementFrame* frame_ = &outermost_;
   CatalogView latest_view_;
-  CatalogView earlier_view_;  // The last that had `only_writes`.
+  CatalogView earlier_view_;  // The last that had `only_for`.
   std::weak_ptr<const Catalog> kept_while_idle_;
   bool has_let_go_ = false;
   bool has_unshown_edits_ = false;

@@ -6,6 +6,7 @@
 #include <utility>
 #include "sql/catalog/store.h"
 #include "sql/exec/event_list.h"
+#include "sql/exec/newer_trees.h"
 
 namespace tideline::sql {
 
@@ -34,8 +35,11 @@ struct CatalogView {
   CatalogPtr catalog;
   std::uint64_t edits = 0;  // Zero for a committed version.
   CatalogPtr lent;          // See Runtime::lend_catalog().
-  // If it may lack some of those edits: how many of the transaction's writes its snapshot sees.
-  std::optional<std::uint64_t> only_writes;
+  // Only for a snapshot that may predate some of those edits: its catalog's version and the writes that it
+  // sees.
+  std::optional<std::pair<std::uint64_t, std::uint64_t>> only_for;
+  std::shared_ptr<const NewerTrees> newer_trees;
+  std::shared_ptr<MemoryCharge> memory;  // Unless it is a committed version, which sessions share.
 };
 
 class StatementFrame {
@@ -46,15 +50,13 @@ class StatementFrame {
   std::string_view text;              // In which its locations lie. Only for one that has no plan.
   Execution* execution = nullptr;     // While its operators run.
   const char* stack_start = nullptr;  // That of the client's statement. Null in that one's own frame.
-  // These four pass on to the frames inside it.
+  // These three pass on to the frames inside it.
   const txn::Snapshot* callers_snapshot =
       nullptr;               // What a STABLE function sees, if there is no `execution`.
   bool bars_writes = false;  // While DDL, which cannot be entered again, calls functions.
   // A function computes an index entry. If it gave another one later, the first would outlive its row. So it
   // is not taken at its word that it is immutable.
   bool is_for_index = false;
-  bool outlasts_savepoint =
-      false;  // Its operators are those of a cursor that is older than an open savepoint.
 
   // What its writes have left for EventQueue to do at its end.
   EventList events;

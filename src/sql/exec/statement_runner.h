@@ -66,6 +66,9 @@ class StatementRunner {
       const std::function<void()>& body, const std::function<bool(const SqlError&)>& catches) = 0;
   // For a procedure that no plan has called. Begins the next transaction. Open queries keep their rows.
   virtual void end_transaction(bool commits) = 0;
+  [[nodiscard]] virtual std::uint64_t statements_begun() const = 0;
+  // All but the first so many lose their locks. An older cursor may have left one of them paused.
+  virtual void note_rollback(std::uint64_t kept) = 0;
   // Whether one that has not ended has yet to read or write the table, under at least that lock.
   [[nodiscard]] virtual bool is_using(Oid table, txn::LockMode least) const = 0;
 };

@@ -1,6 +1,9 @@
 #include "sql/exec/temporary_ration.h"
 
+#include <algorithm>
+
 #include "sql/catalog/namespaces.h"
+#include "sql/catalog/view.h"
 
 namespace tideline::sql {
 
@@ -44,8 +47,18 @@ bool has_some_right_to_write(const Runtime& runtime, const Catalog& in) {
   return false;
 }
 
+bool is_rationed(const Runtime& runtime, const Catalog& in) {
+  const auto may_read = [&](const auto& entry) {
+    return !schema_name(in, entry.second->schema).starts_with(kTemporarySchemaAlias) &&
+           runtime.may(in, *entry.second, privilege::kSelect);
+  };
+  return !runtime.role(in).reads_all && !in.grants_temporary(runtime.role_oid) &&
+         !has_some_right_to_write(runtime, in) && std::ranges::none_of(in.tables, may_read) &&
+         std::ranges::none_of(in.views, may_read);
+}
+
 bool is_rationed(const Runtime& runtime, const Catalog& in, const Table& table) {
-  return table.persistence == Persistence::kTemporary && !has_some_right_to_write(runtime, in);
+  return table.persistence == Persistence::kTemporary && is_rationed(runtime, in);
 }
 
 void draw_ration(Runtime& runtime, std::size_t bytes) {
@@ -54,7 +67,7 @@ void draw_ration(Runtime& runtime, std::size_t bytes) {
   throw SqlError(sqlstate::kInsufficientPrivilege,
                  "permission denied to write over {} MiB a minute to temporary objects",
                  TemporaryRations::kBytesPerMinute / kMiB)
-      .with_hint("Grant the role a right to write some table, or CREATE on some schema.");
+      .with_hint("Grant the role a right on some table, or TEMPORARY on the database.");
 }
 
 }  // namespace tideline::sql

@@ -211,9 +211,9 @@ class PathFinder {
 
   // Its entries were made under the default settings, and perhaps by an earlier release.
   [[nodiscard]] bool means_the_same_here(const Index& index) const {
-    if (index.doubt > IndexDoubt::kSlight) return false;
-    if (!index.reads_settings && !table_.calls_routines) return true;
     Runtime& runtime = scope_.planning.execution.runtime();
+    if (index.doubt > IndexDoubt::kSlight || runtime.has_newer_index(table_)) return false;
+    if (!index.reads_settings && !table_.calls_routines) return true;
     return !index.any_expression([&](const Expr& expr) {
       return departs_from_defaults(expr, runtime) || calls_follow_session(runtime, expr);
     });

@@ -65,7 +65,8 @@ ExprPtr Grouping::replace(const ExprPtr& node) {
   if (node->kind == ExprKind::kAggregate) return add_aggregate(node);
   if (is_plain_column(*node)) {
     const auto left = scope_.left_sides.find(node->index);
-    if (left != scope_.left_sides.end() && !has_grouped_primary_key(*scope_.relation_of(node->index)))
+    if (left != scope_.left_sides.end() && !scope_.named_right_sides.contains(node->location) &&
+        !has_grouped_primary_key(*scope_.relation_of(node->index)))
       return translate(left->second);
     require_grouped(node->index, node->location);
   }
@@ -182,8 +183,13 @@ void Grouping::require_grouped(Slot slot, int location) {
 
 bool Grouping::equals_key_of_every_group(Slot slot) const {
   const auto is_it = [&](const Expr& node) { return is_plain_column(node) && node.index == slot; };
+  const auto is_merged_key = [&](Slot right) {
+    return is_key_of_every_group(right) &&
+           !scope_.named_right_sides.contains(
+               std::ranges::find(keys_, right, &Assignment::slot)->value->location);
+  };
   return is_key_of_every_group(slot) || std::ranges::any_of(scope_.left_sides, [&](const auto& sides) {
-           return is_key_of_every_group(sides.first) && any_node(*sides.second, is_it);
+           return is_merged_key(sides.first) && any_node(*sides.second, is_it);
          });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "sql/exec/operators.h"
 #include "sql/exec/scan.h"
@@ -181,6 +182,7 @@ class QueryScope final : public Scope {
   const QueryScope* read_by = nullptr;
   // Where an inner join shows the right side of USING: by the slot of that, the left side in the same type.
   std::map<Slot, ExprPtr> left_sides;
+  std::set<int> named_right_sides;   // The locations at which a new view means that side itself.
   std::map<Slot, ExprPtr> computed;  // For EXPLAIN.
 
  private:

@@ -46,6 +46,18 @@ Value follow_columns(Value row, const Table& before, const Table& after, Arena& 
   return followed.finish(arena);
 }
 
+NameConflict conflict_rule(const Runtime& runtime, const Program& program) {
+  const std::optional<bool> prefers_variables = runtime.settings.effects().prefers_variables;
+  if (program.conflict || !prefers_variables) return program.conflict.value_or(NameConflict::kError);
+  // Any role may set it, and must not thereby change what runs with another's rights.
+  const auto sets_it = [](std::string_view clause) {
+    return clause.starts_with("plpgsql.variable_conflict=");
+  };
+  if (runtime.user_oid != runtime.login_oid && std::ranges::none_of(program.routine.settings, sets_it))
+    return NameConflict::kError;
+  return *prefers_variables ? NameConflict::kUseVariable : NameConflict::kUseColumn;
+}
+
 }  // namespace
 
 Activation::Activation(Runtime& runtime, const Program& program, RowStore* rows, bool may_commit)
@@ -284,7 +296,7 @@ void Activation::assign_row(std::span<const Place> targets, const Fields& row) {
 // --- Expressions
 
 const CatalogPtr& Activation::present_catalog() {
-  if (must_catch_up_ && is_volatile()) runtime_.take_newest_catalog();
+  if (must_catch_up_) is_volatile() ? runtime_.take_newest_catalog() : runtime_.take_own_definitions();
   return runtime_.shared_catalog();
 }
 
@@ -338,7 +350,8 @@ const Formula& Activation::bind(const Fragment& gathered, TypeId wanted) {
   ParameterTypes parameters;
   for (const Oid type : types_) parameters.types.push_back(TypeId{type});
   parameters.literals.emplace();
-  parameters.name_variables(statement, {gathered.uses, program_.conflict, {limits_.data(), limits_.size()}});
+  parameters.name_variables(
+      statement, {gathered.uses, conflict_rule(runtime_, program_), {limits_.data(), limits_.size()}});
   FormulaScope scope;
   ExprBinder binder(scope, parameters, runtime_);
   auto formula = std::make_unique<Formula>();
@@ -419,7 +432,7 @@ NestedRequest Activation::request_for(const Fragment& gathered) const {
           .types = {types_.data(), types_.size()},
           .values = {values_.data(), values_.size()},
           .is_stable = !is_volatile(),
-          .variables = {gathered.uses, program_.conflict, {limits_.data(), limits_.size()}},
+          .variables = {gathered.uses, conflict_rule(runtime_, program_), {limits_.data(), limits_.size()}},
           .may_commit = may_commit_};
 }
 

@@ -242,9 +242,7 @@ class RowsOnDemand final : public ReturnedRows {
 std::unique_ptr<ValueSet> open_function(const Call& call) {
   Runtime& runtime = call.environment().session();
   const Routine& routine = require_routine(runtime.catalog(), call.expr.index);
-  // A rollback to the savepoint would take a paused query's locks away, and perhaps its tables.
-  const bool may_pause = !runtime.frame().outlasts_savepoint && !runtime.frame().is_for_index;
-  if (routine.language == Language::kSql && may_pause &&
+  if (routine.language == Language::kSql && !runtime.frame().is_for_index &&
       !(routine.strict && std::ranges::any_of(call.args, &Value::is_null)))
     return std::make_unique<RowsOnDemand>(runtime, call);
   auto rows = std::make_unique<ReturnedRows>(runtime);

@@ -72,6 +72,7 @@ class Parser {
       program_.conflict = NameConflict::kUseColumn;
     } else {
       in_.expect("error");
+      program_.conflict = NameConflict::kError;
     }
   }
 

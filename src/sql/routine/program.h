@@ -202,7 +202,7 @@ struct Program {
   VariableId found = 0;
   NamedType result;                           // For a trigger, its table's row.
   std::vector<CompositeField> result_fields;  // Empty unless the result is a row of a known shape.
-  NameConflict conflict = NameConflict::kError;
+  std::optional<NameConflict> conflict;       // Otherwise the setting decides.
   Steps steps;
   MemoryCharge memory;
 };

@@ -128,7 +128,7 @@ Outcome<> Connection::log_in(const Login& login) {
     if (role == nullptr || !role->can_login) {
       throw SqlError(sqlstate::kInvalidAuthorization, "role \"{}\" is not permitted to log in", login.user);
     }
-    runtime_.role_oid = runtime_.user_oid = role->oid;
+    runtime_.login_oid = runtime_.role_oid = runtime_.user_oid = role->oid;
     shown_.set_user(role->oid);
     settings.force("session_authorization", role->name);
     settings.force("is_superuser", role->superuser ? "on" : "off");

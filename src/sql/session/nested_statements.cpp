@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
+
 namespace tideline::sql {
 namespace {
 
@@ -58,6 +60,8 @@ class NestedStatements::Running final : public NestedStatement {
     if (tag) portal_.finish();
   }
 
+  void note_rollback(std::uint64_t kept) { has_lost_locks_ = has_lost_locks_ || number_ > kept; }
+
   // Before its transaction ends.
   void hold() {
     looped_over_.clear();
@@ -102,6 +106,8 @@ class NestedStatements::Running final : public NestedStatement {
   const Value* next() override {
     if (!is_running()) return nullptr;
     const Runtime::InFrame entered(runtime_, frame_);
+    if (has_lost_locks_ && !portal_.is_held()) [[unlikely]]
+      lock_again();
     const PlannedStatement& planned = portal_.plan().statement;
     while (const Value* row = portal_.next()) {
       ++rows_;
@@ -124,6 +130,20 @@ class NestedStatements::Running final : public NestedStatement {
  private:
   [[nodiscard]] bool is_running() const { return portal_.state() == Portal::State::kRunning; }
 
+  // Its tables may have gone with the rollback, or been changed since.
+  void lock_again() {
+    const Plan& plan = portal_.plan();
+    const Catalog& seen = *plan.execution.catalog;
+    take_locks(plan.locks, runtime_);
+    for (const RelationLock& lock : plan.locks) {
+      if (const Table* top = seen.find_table(lock.relation)) {
+        for (const Table* table : tree_of(seen, *top)) runtime_.require_unchanged(seen, *table);
+      }
+    }
+    number_ = ++owner_.begun_;
+    has_lost_locks_ = false;
+  }
+
   // False if it waited for DDL that changed its columns. Nobody has been told those.
   bool bind(const NestedRequest& request) try {
     portal_.prepared = owner_.prepare(request);
@@ -139,6 +159,8 @@ class NestedStatements::Running final : public NestedStatement {
   MemoryCharge memory_;
   StatementFrame frame_;
   Portal portal_;
+  std::uint64_t number_ = ++owner_.begun_;
+  bool has_lost_locks_ = false;
   std::uint64_t rows_ = 0;
   std::vector<RelationLock> looped_over_;  // They stay in use after the last row has been read.
 };
@@ -185,6 +207,10 @@ void NestedStatements::end_transaction(bool commits) {
   commits ? block_.end_implicit() : block_.fail();
   block_.admit(nullptr);
   on_new_transaction_(commits_write);
+}
+
+void NestedStatements::note_rollback(std::uint64_t kept) {
+  for (Running* statement : open_) statement->note_rollback(kept);
 }
 
 bool NestedStatements::is_using(Oid table, txn::LockMode least) const {

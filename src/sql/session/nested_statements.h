@@ -27,6 +27,8 @@ class NestedStatements final : public StatementRunner {
   std::optional<SqlError> attempt(const std::function<void()>& body,
                                   const std::function<bool(const SqlError&)>& catches) override;
   void end_transaction(bool commits) override;
+  [[nodiscard]] std::uint64_t statements_begun() const override { return begun_; }
+  void note_rollback(std::uint64_t kept) override;
   [[nodiscard]] bool is_using(Oid table, txn::LockMode least) const override;
 
  private:
@@ -40,6 +42,7 @@ class NestedStatements final : public StatementRunner {
   SharedStatements& shared_;
   std::function<void(bool committed_write)> on_new_transaction_;
   std::vector<Running*> open_;
+  std::uint64_t begun_ = 0;
 };
 
 }  // namespace tideline::sql

@@ -10,10 +10,7 @@ namespace {
 // While a statement's operators work.
 class Executing {
  public:
-  Executing(Runtime& runtime, Execution& execution, bool predates_savepoint)
-      : frame_(runtime.frame()),
-        outlasts_(frame_.outlasts_savepoint,
-                  frame_.outlasts_savepoint || (predates_savepoint && runtime.mode.in_savepoint)) {
+  Executing(Runtime& runtime, Execution& execution) : frame_(runtime.frame()) {
     frame_.execution = &execution;
     execution.mark_stack(frame_.stack_start);
   }
@@ -23,7 +20,6 @@ class Executing {
 
  private:
   StatementFrame& frame_;
-  Override<bool> outlasts_;
 };
 
 // A table that was attached since an old snapshot has rows in it, which the statement would pass over.
@@ -103,7 +99,7 @@ void Portal::open() {
   execution.parameters = parameters.data();
   execution.rows_written = 0;
   execution.checks = 0;
-  const Executing executing(runtime_, execution, predates_savepoint);
+  const Executing executing(runtime_, execution);
   runtime_.keep_types_of(execution.catalog);
   state_ = State::kRunning;
   at_end_ = false;
@@ -151,7 +147,7 @@ const Value* Portal::next() {
   }
   Query& query = *plan_->statement.query;
   if (!at_end_) {
-    const Executing executing(runtime_, plan_->execution, predates_savepoint);
+    const Executing executing(runtime_, plan_->execution);
     at_end_ = !query.next();
     if (runtime_.settings.effects().as_of != runtime_.mode.as_of && !plan_->execution.tables.empty())
         [[unlikely]] {
@@ -199,7 +195,7 @@ void Portal::clear() noexcept {
   finished_tag = {};
   rows_counted = 0;
   time_counted = {};
-  predates_savepoint = outlives_commit = held_ = false;
+  outlives_commit = held_ = false;
 }
 
 Portal& Portals::create(std::string_view name, std::shared_ptr<Prepared> prepared) {
@@ -232,11 +228,6 @@ Portal& Portals::find(std::string_view name, std::string_view kind) {
   if (found == named_.end())
     throw SqlError(sqlstate::kInvalidCursorName, "{} \"{}\" does not exist", kind, name);
   return found->second;
-}
-
-void Portals::note_savepoint() {
-  unnamed_.predates_savepoint = true;
-  for (auto& [name, portal] : named_) portal.predates_savepoint = true;
 }
 
 bool Portals::has_cursor_on(Oid table, txn::LockMode least) const {

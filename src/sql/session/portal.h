@@ -55,7 +55,6 @@ class Portal {
   // Of its steps so far, for pg_stat_statements.
   std::uint64_t rows_counted = 0;
   Duration time_counted{};
-  bool predates_savepoint = false;
   bool outlives_commit = false;  // WITH HOLD
   MemoryCharge memory;           // Of one that has a name.
 
@@ -97,7 +96,6 @@ class Portals {
   void close_all() noexcept;
   // Before a commit: holds the cursors WITH HOLD, and closes the rest.
   void hold_or_close();
-  void note_savepoint();
   void committed() { first_uncommitted_ = next_serial_; }
   [[nodiscard]] std::uint64_t next_serial() const { return next_serial_; }
 

@@ -1,6 +1,7 @@
 #include "sql/session/transaction_block.h"
 #include "sql/ddl/temporary.h"
 #include "sql/exec/notifications.h"
+#include "sql/exec/statement_runner.h"
 
 namespace tideline::sql {
 
@@ -20,8 +21,9 @@ void TransactionBlock::begin() {
 void TransactionBlock::commit() {
   savepoints_.clear();
   state_ = State::kImplicit;  // A commit that fails ends the block too.
-  portals_.hold_or_close();
   runtime_.events.before_commit();
+  portals_.hold_or_close();
+  runtime_.events.before_commit();  // A held cursor's functions may have deferred more.
   runtime_.events.end_transaction();
   if (runtime_.temporary_schema != 0 && runtime_.transaction.has_written()) apply_on_commit(runtime_);
   if (!runtime_.drawn_numbers.empty())
@@ -50,14 +52,20 @@ void TransactionBlock::roll_back() noexcept {
 }
 
 TransactionBlock::Savepoint TransactionBlock::savepoint(std::string name) const {
-  return {std::move(name),          runtime_.transaction.savepoint(),
-          runtime_.settings.mark(), portals_.next_serial(),
-          runtime_.mode.read_only,  {runtime_.memory, 2 * sizeof(Savepoint)},
-          runtime_.events.mark(),   runtime_.notifier ? runtime_.notifier->mark() : 0};
+  return {std::move(name),
+          runtime_.transaction.savepoint(),
+          runtime_.settings.mark(),
+          portals_.next_serial(),
+          runtime_.mode.read_only,
+          {runtime_.memory, 2 * sizeof(Savepoint)},
+          runtime_.events.mark(),
+          runtime_.notifier ? runtime_.notifier->mark() : 0,
+          runtime_.runner->statements_begun()};
 }
 
 void TransactionBlock::roll_back_to(const Savepoint& savepoint) {
   portals_.close_since(savepoint.portals);
+  runtime_.runner->note_rollback(savepoint.nested_statements);
   if (runtime_.transaction.changed_catalog()) runtime_.catalog_changed();
   runtime_.settings.roll_back_to(savepoint.settings);
   runtime_.mode.read_only = savepoint.read_only;
@@ -150,7 +158,6 @@ std::string_view TransactionBlock::run(const PgQuery__TransactionStmt& statement
       require_explicit("SAVEPOINT");
       savepoints_.push_back(savepoint(statement.savepoint_name));
       runtime_.mode.in_savepoint = true;
-      portals_.note_savepoint();
       return "SAVEPOINT";
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE: {
       require_explicit("RELEASE SAVEPOINT");

@@ -50,6 +50,7 @@ class TransactionBlock {
     MemoryCharge memory;
     EventQueue::Mark events;
     std::size_t notifications;
+    std::uint64_t nested_statements;
   };
   [[nodiscard]] Savepoint savepoint(std::string name = {}) const;
   void roll_back_to(const Savepoint& savepoint);

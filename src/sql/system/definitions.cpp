@@ -172,8 +172,8 @@ Value access_list(const Catalog& catalog, char kind, Oid owner, const std::map<O
                                       name_in_access_list(catalog, owner))));
   };
   // A stored function is 'F': PUBLIC's right is among its grants.
-  if (kind == 'T' || kind == 'l' || kind == 'f' || kind == 'd')
-    add(kEveryRole, kind == 'd' ? "Tc" : own->second);
+  if (kind == 'T' || kind == 'l' || kind == 'f') add(kEveryRole, own->second);
+  if (kind == 'd') add(kEveryRole, grants.contains(kEveryRole) ? "c" : "Tc");
   add(owner, own->second);
   for (const auto& [grantee, held] : grants) {
     using namespace privilege;  // NOLINT(google-build-using-namespace)
@@ -187,10 +187,11 @@ Value access_list(const Catalog& catalog, char kind, Oid owner, const std::map<O
                                       {kTrigger, 't'},
                                       {kUsage, 'U'},
                                       {kCreate, 'C'},
+                                      {kTemporary, 'T'},
                                       {kExecute, 'X'}}) {
       if ((held & one) != 0) letters += letter;
     }
-    if (grantee != owner) add(grantee, letters);
+    if (grantee != owner && held != 0) add(grantee, letters);
   }
   return list.finish(arena);
 }

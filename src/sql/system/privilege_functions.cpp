@@ -34,8 +34,10 @@ constexpr auto kColumnRights = std::span(kTableRights).first<4>();
 constexpr auto kSequenceRights =
     std::to_array<Right>({{"usage", may::kUsage}, {"select", may::kSelect}, {"update", may::kUpdate}});
 constexpr auto kSchemaRights = std::to_array<Right>({{"usage", may::kUsage}, {"create", may::kCreate}});
-constexpr auto kDatabaseRights = std::to_array<Right>(
-    {{"connect", may::kUsage}, {"temporary", may::kUsage}, {"temp", may::kUsage}, {"create", may::kCreate}});
+constexpr auto kDatabaseRights = std::to_array<Right>({{"connect", may::kUsage},
+                                                       {"temporary", may::kTemporary},
+                                                       {"temp", may::kTemporary},
+                                                       {"create", may::kCreate}});
 
 // The arguments are perhaps a role, the object, perhaps a column, and a list of rights of which any will do.
 class Question {
@@ -182,6 +184,7 @@ Value on_database(const Call& call) {
   if (!question.is_by_name() && question.oid() != kDatabaseOid) return {};
   return question.answer([&] {
     return (wanted & may::kUsage) != 0 ||
+           ((wanted & may::kTemporary) != 0 && question.runtime.may_create_temporary(question.catalog)) ||
            ((wanted & may::kCreate) != 0 && question.runtime.role(question.catalog).can_create_schemas);
   });
 }

@@ -4,6 +4,7 @@
 #include "sql/catalog/namespaces.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/stored_expressions.h"
+#include "sql/ddl/later_overloads.h"
 #include "sql/exec/runtime.h"
 #include "sql/expr/function.h"
 #include "sql/system/definitions.h"
@@ -337,6 +338,12 @@ Value is_visible(const Call& call) {
   return Value::boolean(is_built_in(*routine) || call.environment().session().is_visible(*routine));
 }
 
+// No function has such a body. But pg_dump asks for that of each, so here it can be refused.
+Value standard_body(const Call& call) {
+  require_dump_keeps_calls(call.environment().session(), call.oid(0));
+  return {};
+}
+
 }  // namespace
 
 void add_routine_views(std::vector<SystemView>& views) {
@@ -349,7 +356,7 @@ void add_routine_descriptions(FunctionTable& table) {
   table.add("pg_get_function_identity_arguments", {kOid}, kText, described<arguments_text<false>>).stable();
   table.add("pg_get_function_result", {kOid}, kText, described<result_text>).stable();
   table.add("pg_get_functiondef", {kOid}, kText, described<definition_text>).stable();
-  table.add("pg_get_function_sqlbody", {kOid}, kText, [](const Call&) { return Value(); }).stable();
+  table.add("pg_get_function_sqlbody", {kOid}, kText, standard_body).changing();
   table.add("pg_function_is_visible", {kOid}, kBool, is_visible).stable();
 }
 

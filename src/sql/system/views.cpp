@@ -37,7 +37,9 @@ SystemView pg_database() {
                     .owner = listing_of(catalog).system_owner};
     for (const auto& [name, role] : catalog.roles) {
       if (role.can_create_schemas) database.grants[role.oid] = privilege::kCreate;
+      if (catalog.grants_temporary(role.oid)) database.grants[role.oid] |= privilege::kTemporary;
     }
+    if (!catalog.grants_temporary(kEveryRole)) database.grants[kEveryRole] = 0;
     return std::vector{database};
   };
   return ViewBuilder<Object>(1262, "pg_database", current)

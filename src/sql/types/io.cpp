@@ -153,7 +153,7 @@ Value parse_unmodified(Type type, std::string_view text, const FormatContext& co
       check_json(text);
       return Value::bytes(text);
     case kJsonb:
-      return Value::bytes(arena.copy(normalize_jsonb(text)));
+      return Value::bytes(arena.copy(normalize_jsonb(text, [&] { context.check_conversion(); })));
     case kText:
     case kVarchar:
       return Value::bytes(text);

@@ -36,6 +36,9 @@ class FormatContext {
   // Of a row type. Throws if it is not known.
   [[nodiscard]] virtual std::vector<CompositeField> fields_of_type(TypeId type) const;
 
+  // Throws if a long conversion is to stop.
+  virtual void check_conversion() const {}
+
   // For the words "now", "today" and so on.
   [[nodiscard]] virtual std::int64_t present() const { return transaction_time; }
 

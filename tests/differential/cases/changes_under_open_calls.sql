@@ -23,4 +23,29 @@ INSERT INTO reminders VALUES (9)
 ROLLBACK TO s
 INSERT INTO reminders VALUES (9)
 ROLLBACK
-DROP TABLE reminders, unsettled
+CREATE TABLE dunnings (month int, id int CONSTRAINT dunned REFERENCES unsettled DEFERRABLE) PARTITION BY LIST (month)
+CREATE TABLE other_dunnings PARTITION OF dunnings DEFAULT
+BEGIN; SET CONSTRAINTS dunned DEFERRED; SAVEPOINT s; ALTER TABLE dunnings ALTER id TYPE bigint
+INSERT INTO dunnings VALUES (5, 9)
+ROLLBACK TO s; ALTER TABLE unsettled ALTER id TYPE bigint
+INSERT INTO dunnings VALUES (5, 9)
+ROLLBACK TO s; ALTER TABLE dunnings ALTER id TYPE bigint; SET CONSTRAINTS dunned DEFERRED
+INSERT INTO dunnings VALUES (5, 9)
+ROLLBACK TO s
+INSERT INTO dunnings VALUES (5, 9)
+ROLLBACK
+DROP TABLE dunnings, reminders, unsettled
+-- A constraint's name means those of the first schema that has any, even on a hidden table.
+CREATE SCHEMA annex; CREATE TABLE payers (id int PRIMARY KEY)
+CREATE TABLE dues (id int CONSTRAINT owed REFERENCES payers DEFERRABLE); CREATE TABLE annex.fines (id int CONSTRAINT owed REFERENCES payers DEFERRABLE)
+BEGIN; SET LOCAL search_path = public, annex; CREATE TEMP TABLE dues (); SET CONSTRAINTS owed DEFERRED
+INSERT INTO public.dues VALUES (9)
+INSERT INTO annex.fines VALUES (9)
+ROLLBACK
+-- Deferred triggers run before a cursor is held.
+CREATE FUNCTION add_payer() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO payers VALUES (1); RETURN NULL; END'
+CREATE FUNCTION count_payers() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM payers); END'
+CREATE CONSTRAINT TRIGGER paid AFTER INSERT ON dues INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION add_payer()
+BEGIN; INSERT INTO dues VALUES (NULL); DECLARE held CURSOR WITH HOLD FOR SELECT count_payers(); COMMIT
+FETCH held
+CLOSE held; DROP TABLE dues, annex.fines, payers; DROP SCHEMA annex; DROP FUNCTION add_payer, count_payers

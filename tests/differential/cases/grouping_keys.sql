@@ -32,3 +32,11 @@ SELECT count(*) FROM booked GROUP BY ROLLUP (account, booked.account, id) ORDER 
 SELECT id FROM booked b FULL JOIN regions r USING (id) GROUP BY ROLLUP (b.id, r.id) ORDER BY 1
 SELECT coalesce(b.id, r.id) FROM booked b FULL JOIN regions r USING (id) GROUP BY ROLLUP (id) ORDER BY 1
 DROP VIEW by_region; DROP TABLE regions, booked; DROP SEQUENCE drawn_twice
+-- In a view too, one side of USING does not stand for the other.
+CREATE TABLE narrow_ids (id int PRIMARY KEY, memo text); CREATE TABLE wide_ids (id numeric)
+CREATE VIEW ungrouped AS SELECT b.id FROM narrow_ids a JOIN wide_ids b USING (id) GROUP BY a.id
+CREATE VIEW ungrouped AS SELECT b.* FROM narrow_ids a JOIN wide_ids b USING (id) GROUP BY a.id
+CREATE VIEW ungrouped AS SELECT 1 FROM narrow_ids a JOIN wide_ids b USING (id) GROUP BY a.id HAVING scale(b.id) = 1
+CREATE VIEW ungrouped AS SELECT a.id FROM narrow_ids a JOIN wide_ids b USING (id) GROUP BY b.id
+CREATE VIEW ungrouped AS SELECT memo FROM narrow_ids a JOIN wide_ids b USING (id) GROUP BY b.id
+DROP TABLE narrow_ids, wide_ids

@@ -93,7 +93,7 @@ class Gathered final : public Placeable<Gathered<SkipsNulls>> {
     const Value value = args[is_object_ ? 1 : 0];
     if (is_object_ && args[0].is_null())
       throw is_jsonb_ ? null_key(sqlstate::kInvalidParameterValue) : null_key();
-    has_rows_ = true;
+    context_ = &context;
     if (SkipsNulls && value.is_null()) return;
     if (!items_.empty()) items_ += on_lines_ && !value.is_null() ? ", \n " : ", ";
     if (is_object_) {
@@ -103,15 +103,17 @@ class Gathered final : public Placeable<Gathered<SkipsNulls>> {
     append_json(value_type_, value, context, items_);
   }
   [[nodiscard]] Value result(Arena& arena) const override {
-    if (!has_rows_) return {};
+    if (context_ == nullptr) return {};
     const std::string text = is_object_ ? "{ " + items_ + " }" : "[" + items_ + "]";
     check_value_size(text.size());
     if (!is_jsonb_) check_json_depth(text);
-    return Value::bytes(is_jsonb_ ? arena.copy(normalize_jsonb(text)) : arena.copy(text));
+    return Value::bytes(is_jsonb_
+                            ? arena.copy(normalize_jsonb(text, [this] { context_->check_conversion(); }))
+                            : arena.copy(text));
   }
   void reset() override {
     items_.clear();
-    has_rows_ = false;
+    context_ = nullptr;
   }
   [[nodiscard]] std::size_t outside_bytes() const override { return items_.capacity(); }
 
@@ -121,7 +123,7 @@ class Gathered final : public Placeable<Gathered<SkipsNulls>> {
   TypeId key_type_;
   TypeId value_type_;
   bool on_lines_;
-  bool has_rows_ = false;
+  const FormatContext* context_ = nullptr;  // The session, once there is a row.
   std::string items_;
 };
 
