@@ -53,7 +53,7 @@ Its loosened checks are in [an entry of their own](loosened-checks.md).
 | The archive's delay after an election | [Fixed](bugs/archive-delay-began-at-the-election.md) |
 | A new function before the upgrade is finished | Open (no test) |
 | Memory grows with changes of role | Open (no test) |
-| An interrupted expiry of 0.4.0 | Open (no test) |
+| An interrupted expiry of 0.4.0 | Open, with a test. To take a marked backup that is not whole for expired would hide damage in a copy that is sent no removals |
 | A starved standby grows the pages | Open (no test) |
 | `tideline.confirm = 'commit'` | [Not a bug](promises-of-the-core.md) |
 | A primary without the repository keeps all log | Not a bug: promise 4 asks for it |
