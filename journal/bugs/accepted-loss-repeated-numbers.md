@@ -23,4 +23,6 @@
 **What no leap mends.** In run A nothing follows the surviving log. In run B a client calls `setval` to just before the number that A gives next, draws it, and both disks are lost. Every surviving byte is equal, so B gives that number again.
 More than ten million draws do the same. That holds only while a sequence may move any distance on two disks. If it had to tell etcd or the archive before it went further than a leap, the runs would differ.
 Payments would then stop during a long outage of that witness, and it was not tried.
-`rollback --accept-data-loss` does not leap, and says that numbers may repeat; a leap there was not tried.
+
+**A rollback leaps too.** At first `rollback --accept-data-loss` only said that numbers may repeat. Now `given-numbers` says how many leaps are due, if the archive ends early or part of it cannot be read.
+They follow the move past the numbers that were read: a leap from the target's value could end below those. The test is `test_sequences_leap_once_past_log_that_a_rollback_cannot_read`.

@@ -98,7 +98,9 @@ Result<> ask(const RollbackFlags& flags, const ShardRecord& record, Lsn target) 
 
 void describe_numbers(const Json& summary) {
   if (!summary.at("archive_ends_early_at").is_null() || summary.at("log_unread"))
-    fmt::print("Sequences may give the numbers of the lost log again.\n");
+    fmt::print(
+        "Sequences leap, usually by ten million. They may give numbers of the lost log again that lie beyond "
+        "that.\n");
   if (summary.at("numbers_unnamed")) {
     fmt::print(
         "Past the target, a sequence was created, altered or restarted under 0.4.0 or earlier, whose log "
@@ -175,6 +177,7 @@ Result<> roll_back_stopped(const RollbackFlags& flags) {
                        std::bind_front(&ProgressLine::show, &progress, "reading the log past the target"));
   TRY(reader.read(abandoned, {}));
   progress.clear();
+  reader.found.count_leaps(before, abandoned);
   const GivenUp& given_up = reader.found;
   if (!flags.accept_data_loss) TRY(given_up.require_all_read());
   TRY(ask(flags, before, target));

@@ -3,8 +3,8 @@
 import shutil
 
 import pytest
-from harness import eventually
-from unarchived_writes import TABLE, crash, write_without_n3_and_crash
+from harness import eventually, sql
+from unarchived_writes import TABLE, crash, repository_away, write_without_n3_and_crash
 
 DRAW = "INSERT INTO payments (memo) SELECT '' FROM generate_series(1, 3000) RETURNING id"
 NEXT = "SELECT nextval('payments_id_seq')"
@@ -100,3 +100,38 @@ def test_a_second_loss_leaps_past_the_leap_that_it_gives_up(lone_node):
         lone_node.run("failover", "--accept-data-loss", "--without-repository")
         earlier, given = given, lone_node.sql(DRAW, node=lone_node.primary())
         assert min(given) > max(earlier)
+
+
+@pytest.mark.parametrize("lost", ["unarchived", "damaged"])
+def test_sequences_leap_once_past_log_that_a_rollback_cannot_read(lone_node, lost):
+    shard = lone_node
+    shard.sql(TABLE)
+    shard.run("backup", "create")
+    shard.run("restore-point", "good")
+    shard.sql("SELECT setval('payments_id_seq', 5000000000)")  # The leap must begin from here.
+    if lost == "unarchived":
+        conninfo = shard.conninfo()
+        with repository_away(shard):
+            given = sql(conninfo, DRAW)
+            crash(shard, "n1")
+    else:
+        shard.await_archive()
+        earlier = set(shard.dir.glob("repo/log/*/*/*"))
+        given = shard.sql(DRAW)
+        shard.await_archive()
+        with_the_numbers = set(shard.dir.glob("repo/log/*/*/*")) - earlier
+        shard.run("restore-point", "later")
+        shard.run("cluster", "stop", "n1")
+    shutil.rmtree(shard.dir / "n1")
+    shard.run("restore", "--to-name", "good", "--into", shard.dir / "n1")
+    if lost == "damaged":
+        for file in with_the_numbers:
+            file.write_bytes(bytes(file.stat().st_size))
+    shard.run("rollback", "n1", "--yes", "--accept-data-loss")
+    shard.run("cluster", "start", "n1")
+    [(after,)] = shard.sql(NEXT, node=shard.primary())
+    assert after > max(given)[0]
+
+    crash(shard, "n1")
+    shard.run("cluster", "start", "n1")
+    assert shard.sql(NEXT, node=shard.primary()) == [(after + 1024,)]

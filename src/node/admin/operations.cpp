@@ -266,7 +266,7 @@ std::function<Page()> health(Node& node, std::vector<NodeState> healthy) {
 }  // namespace
 
 Json json_of(const RollbackSummary& summary) {
-  const auto& [numbers, slots, discarded, unread] = summary.given_up;
+  const auto& [numbers, slots, discarded, unread, leaps] = summary.given_up;
   Json sequences = Json::array();
   for (const auto& [sequence, span] : numbers.spans())
     sequences.push_back({{"name", sequence.first}, {"lowest", span.lowest}, {"highest", span.highest}});

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "node/roles/lost_numbers.h"
 #include "repair/diverged_log.h"
 #include "repo/archive/archive_reader.h"
 #include "repo/restore/abandoned.h"
@@ -28,6 +29,12 @@ Result<> GivenUp::require_all_read() const {
               "the log past the target cannot all be read, so sequences may give its numbers "
               "again: {}. Nothing was changed; put that object back, or add --accept-data-loss",
               unread->message);
+}
+
+void GivenUp::count_leaps(const ShardRecord& record, const ArchivedLog& archive) {
+  if (!unread && require_all_archived(record, archive)) return;
+  const bool misses_a_loss = record.last_loss() > archive.history.newest().number;
+  leaps = 1 + (misses_a_loss ? count_lost_leaps(archive.history, record.timeline) : 0);
 }
 
 Result<> GivenUpReader::read(const ArchivedLog& present, const std::stop_token& stop) {

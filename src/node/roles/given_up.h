@@ -19,8 +19,11 @@ struct GivenUp {
   changes::CreatedSlots slots;
   Discarded discarded;          // Of the shard's history until now.
   std::optional<Error> unread;  // Why part of that history is missing from both.
+  std::uint64_t leaps = 0;      // Of sequences, past the numbers that could not be read.
 
   [[nodiscard]] Result<> require_all_read() const;
+  // Once all is read. `record` is the one that the rollback replaces.
+  void count_leaps(const ShardRecord& record, const ArchivedLog& archive);
 };
 
 class GivenUpReader {

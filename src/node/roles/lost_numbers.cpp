@@ -37,7 +37,8 @@ void forget(const Path& path) {
   if (remove_file(path)) (void)sync_directory(path.parent_path());
 }
 
-// Each timeline that is lost as a whole may have begun with a leap.
+}  // namespace
+
 std::uint64_t count_lost_leaps(const History& history, Timeline last_recorded) {
   std::uint64_t reached = 0;
   for (const History::Entry& entry : history.entries()) {
@@ -45,8 +46,6 @@ std::uint64_t count_lost_leaps(const History& history, Timeline last_recorded) {
   }
   return std::min(last_recorded.number - reached, kMostLostLeaps);
 }
-
-}  // namespace
 
 Result<> keep_lost_numbers(Storage& storage, const ShardRecord& record, Lsn fork) {
   if (!storage.has_log()) return {};

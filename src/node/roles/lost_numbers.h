@@ -6,6 +6,9 @@
 
 namespace tideline {
 
+// Each timeline that `history` lacks as a whole may have begun with a leap.
+[[nodiscard]] std::uint64_t count_lost_leaps(const History& history, Timeline last_recorded);
+
 // Does nothing unless the log past `fork` was given up in that way.
 [[nodiscard]] Result<> keep_lost_numbers(Storage& storage, const ShardRecord& record, Lsn fork);
 

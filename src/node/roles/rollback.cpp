@@ -203,6 +203,7 @@ class Preparation {
     if (!all_archived) summary_.archive_ends_early_at = archived.end;
     TRY(given_up.read_on(archived, stop));
     summary_.given_up = std::move(given_up.found);
+    summary_.given_up.count_leaps(stopped, archived);
     if (!request_.accept_data_loss) TRY(summary_.given_up.require_all_read());
 
     const Timeline timeline = staged_.history.newest();
