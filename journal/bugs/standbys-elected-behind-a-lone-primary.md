@@ -19,4 +19,7 @@ If a member is silent and most of etcd has restarted, the repository must answer
 **Cost.** A failover lists one folder of the repository, or reads etcd's metrics if that is quicker. A repository that hangs adds up to two seconds, if a member of etcd is away too.
 A failover waits for the repository if most of etcd has restarted since the primary last noted it. Those changes of members need the repository while no standby answers.
 
-**Not fixed.** The primary's machine returns on an older disk that takes etcd back, while the repository is away. See [what is left](../keeping-rivals-apart.md#what-is-left).
+**Later.** With the repository away, the standbys still elected if the primary returned on an older folder. Its machine now keeps the change's epoch in the folder of marks, and the node reports that from its start
+(`test_so_does_the_primarys_machine_while_the_repository_is_away`). A machine that cannot store it only warns.
+
+**Not fixed.** The primary's whole machine returns on an older disk that takes etcd back, while the repository is away. See [what is left](../keeping-rivals-apart.md#what-is-left).

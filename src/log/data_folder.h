@@ -40,6 +40,7 @@ inline constexpr const char* kRewindList = "rewind-pages";
 inline constexpr const char* kShardRecord = "shard.json";
 inline constexpr const char* kShardSettings = "shard-settings";
 inline constexpr const char* kNotice = "notice";
+inline constexpr const char* kStopNote = "stopped";
 inline constexpr const char* kHome = "home";
 inline constexpr const char* kMembersNeed = "members-need";
 inline constexpr const char* kArchiveBegun = "archive-begun";
@@ -67,7 +68,7 @@ inline constexpr std::array kFoldersOpenedInPlace = {kLog, kPages, kPatches, kTe
 inline constexpr std::array kRemovedByRestore = {
     kRestoreScratch,  kPatches,       kTemporary,   kArchiveBegun, kMembersNeed, kRepositoryTally,
     kRepositoryPlace, kShardSettings, kShardRecord, kDamagedPages, kHome,        kNotice,
-    kRollback,        kRollbackRoom,  kRewindList,  kLostNumbers};
+    kRollback,        kRollbackRoom,  kRewindList,  kLostNumbers,  kStopNote};
 
 // What a new file system has in its top folder.
 [[nodiscard]] constexpr bool belongs_to_disk(std::string_view name) { return name == "lost+found"; }

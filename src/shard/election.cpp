@@ -208,6 +208,7 @@ Result<> record_leadership(ShardRecord& record, Timeline timeline, const Seat& p
   record.primary = primary.name;
   record.awaits_archive = record.lost_repository = record.lost_second_repository = false;
   record.stopped_at.reset();
+  record.marked = false;
   record.sync_set = names_of(sync_set);
   std::erase_if(record.incarnations, [](const auto& named) { return named.second == kAbsent; });
   record.incarnations[primary.name] = primary.incarnation;

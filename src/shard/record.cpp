@@ -60,6 +60,7 @@ Result<ShardRecord> record_of(const Json& sealed) {
   record.confirmed = json.value("confirmed", false);
   record.departed = json.value("departed", std::uint64_t{0});
   record.all_give_notice = json.value("all_give_notice", false);
+  record.marked = json.value("marked", false);
   record.growing = json.value("growing", false);
   if (const Json closed_at = json.value("closed_at", Json()); !closed_at.is_null()) {
     record.closed_at = {timeline_of(closed_at.at("timeline")),
@@ -211,6 +212,7 @@ Bytes ShardRecord::encode() const {
                      {"departed", departed},
                      {"all_give_notice", all_give_notice},
                      {"growing", growing},
+                     {"marked", marked},
                      {"closed_at", closed_at ? to_json(*closed_at) : Json()},
                      {"upgraded", upgraded},
                      {"paused", paused},

@@ -76,6 +76,8 @@ struct ShardRecord {
 
   // The primary was the only member, and goes on saving alone until one that was added can join the set.
   bool growing = false;
+  // It saves alone, and its machine has a mark of how far. So a missing mark was lost.
+  bool marked = false;
   // The primary started alone, and no client has been let in since the log ended here.
   std::optional<LogTip> closed_at;
 

@@ -1,7 +1,9 @@
 """The last writes before a crash are not archived yet. If they are gone, the shard must notice."""
 
 import os
+import re
 import shutil
+from pathlib import Path
 
 import pytest
 from harness import eventually, sql
@@ -37,6 +39,11 @@ def leads_after_a_start(lone_node, doubt):
     lone_node.run("cluster", "start", "n1")
     eventually("a decision", lambda: lone_node.status()["primary"] or doubt in lone_node.reason("n1"))
     return lone_node.status()["primary"]
+
+
+def assure_that_it_is_the_newest(lone_node):
+    advice = eventually("it asks", lambda: re.search("`touch (.*?)`", lone_node.reason("n1")))
+    Path(advice[1]).touch()
 
 
 def test_a_single_node_notices_damage_to_its_last_flush(lone_node, run_dir):
@@ -75,6 +82,53 @@ def test_a_crashed_single_node_does_not_lead_on_a_machine_that_never_saw_it(mark
     assert lone_node.sql(PAID, node=lone_node.primary()) == []
 
 
+def put_the_older_files_back(lone_node):
+    """Into the same folder, as a snapshot of its volume does."""
+    for file in [file for file in (lone_node.dir / "n1").rglob("*") if file.is_file()]:
+        file.unlink()
+    shutil.copytree(lone_node.dir / "older", lone_node.dir / "n1", dirs_exist_ok=True)
+
+
+def test_a_crashed_single_node_does_not_lead_without_its_marks(lone_node, run_dir):
+    lone_node.sql(TABLE)
+    lone_node.await_archive()
+    lone_node.snapshot("n1", "older")
+    pay_and_lose_power(lone_node, run_dir)
+    put_the_older_files_back(lone_node)
+    assert not leads_after_a_start(lone_node, "older copy")
+
+
+def test_an_operators_word_replaces_a_lost_mark_once_and_costs_no_leap(lone_node, run_dir):
+    lone_node.sql(TABLE)
+    paid = []
+    for _ in range(2):
+        paid += pay_and_lose_power(lone_node, run_dir)
+        assert not leads_after_a_start(lone_node, "TIDELINE_MARK_DIR")
+        assure_that_it_is_the_newest(lone_node)
+        assert lone_node.sql(PAID, node=lone_node.primary()) == paid
+    assert paid == [(1,), (1025,)]
+
+
+def test_a_stop_that_etcd_missed_lets_a_single_node_move_but_not_go_back(lone_node, run_dir):
+    lone_node.sql(TABLE)
+    paid = lone_node.sql(PAY)
+    lone_node.await_archive()
+    for name in ("etcd", "n1"):
+        lone_node.run("cluster", "stop", name)
+    shutil.rmtree(run_dir)
+    shutil.copytree((lone_node.dir / "n1").rename(lone_node.dir / "older"), lone_node.dir / "n1")
+    lone_node.run("cluster", "start", "etcd")
+    assert leads_after_a_start(lone_node, "another machine")
+    assert lone_node.sql(PAID) == paid
+
+    shutil.rmtree(lone_node.dir / "older")
+    lone_node.await_archive()
+    lone_node.snapshot("n1", "older")  # It still has the note of that stop.
+    pay_and_lose_power(lone_node, run_dir)
+    put_the_older_files_back(lone_node)
+    assert not leads_after_a_start(lone_node, "older copy")
+
+
 def test_nor_does_one_that_saved_alone_while_a_member_joined(lone_node, run_dir):
     lone_node.sql(TABLE)
     lone_node.run("node", "add", "n2", env={"TIDELINE_FAULTS": "log.sync=crash"}, check=False)
@@ -97,9 +151,9 @@ def test_a_single_node_restarts_though_the_disk_of_its_mark_is_full(mount, marks
     assert leads_after_a_start(lone_node, "TIDELINE_MARK_DIR")
     paid = lone_node.sql(PAY)
 
-    crash(lone_node, "n1")
     [mark] = marks.glob("*.mark")
     mark.rename(marks / "another")
+    lone_node.run("cluster", "stop", "n1")
     assert not leads_after_a_start(lone_node, "TIDELINE_MARK_DIR")
     (marks / "other").unlink()
     assert lone_node.sql(PAID, node=lone_node.primary()) == paid
@@ -121,6 +175,7 @@ def test_a_damaged_mark_vouches_for_nothing(marks, lone_node, run_dir):
     mark.write_bytes(b"garbage")
     assert not leads_after_a_start(lone_node, "remove that file")
     mark.unlink()
+    assure_that_it_is_the_newest(lone_node)
     assert lone_node.sql(PAID, node=lone_node.primary()) == paid
 
 

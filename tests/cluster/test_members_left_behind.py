@@ -106,8 +106,15 @@ def pay_with_a_newcomer_and_put_n1_back(new_shard):
     return shard
 
 
-def test_the_repository_shows_a_newcomer_that_etcd_and_an_older_disk_have_forgotten(new_shard):
+def test_the_repository_shows_a_newcomer_that_etcd_and_an_older_disk_have_forgotten(new_shard, run_dir):
     shard = pay_with_a_newcomer_and_put_n1_back(new_shard)
+    shutil.rmtree(run_dir)
     (shard.dir / "unmounted").rename(shard.dir / "repo")
     shard.run("cluster", "start", "n1", check=False)
     assert not leader_or_reason(shard, "n1", "newer shard record", "went back")
+
+
+def test_so_does_the_primarys_machine_while_the_repository_is_away(new_shard):
+    shard = pay_with_a_newcomer_and_put_n1_back(new_shard)
+    shard.run("cluster", "start", "n1", check=False)
+    assert not leader_or_reason(shard, "n1", "newer shard record", "gone back in time")

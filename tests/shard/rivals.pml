@@ -385,6 +385,9 @@ init {
          choose_heard(); choose_one();
          d_step {
            answers = heard & record[etcd].members; judge(etcd, etcd);
+#ifdef ALL_HEAR_REMOVALS /* So that none gives up a disk. */
+           ok = ok && answers == record[etcd].members;
+#endif
 #ifdef UNPROVEN_REMOVAL
            ok = true;
 #endif

@@ -8,6 +8,7 @@
 #include "node/roles/peer_service.h"
 #include "node/roles/record_check.h"
 #include "node/roles/saved_mark.h"
+#include "node/roles/stop_note.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -187,9 +188,12 @@ void record_stop(Storage& storage, Standing& standing, Links& links, std::option
     return {};
   };
   const auto stored = links.records.update(note_stop, TimeLimit(kLastRecordTime, {}).token());
+  if (!stored && known->marked) (void)leave_stop_note(links.config.data_dir, {known->timeline, stopped_at});
   // An etcd on this machine may go back in time together with the folder.
-  if (stored && stored->stopped_at && !links.config.etcd_peers.contains(links.config.name))
+  if (stored && stored->stopped_at && !links.config.etcd_peers.contains(links.config.name)) {
+    links.records.write_copy();  // So that `recover-etcd` expects no mark.
     SavedMark::remove(*stored, links.config);
+  }
 }
 
 Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links, const Names& lost) {

@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "node/common/time_limit.h"
+#include "node/roles/members_mark.h"
 #include "repo/store/notices.h"
 #include "shard/losses.h"
 #include "shard/notice.h"
@@ -126,6 +127,9 @@ void announce_members(Links& links, const ShardRecord& before, const ShardRecord
   // Two members elect only together, but one of them may be on an older disk.
   const bool outgrows_pair = before.members.size() == 2 && stored.members.size() > 2 && !before.growing;
   if (!outgrows_pair && !may_leave_voters_behind(before, stored)) return;
+  if (const Result<> marked = store_members_mark(stored, links.config); !marked)
+    report_warning("notice.unstored", "this machine has no mark of the change of members: {}",
+                   marked.error().message);
   const Names silent = Notice(links, notice_of_epoch(stored), two_of_both(before, stored))
                            .give(TimeLimit(kLongestAnnouncement, stop).token());
   if (!silent.empty())

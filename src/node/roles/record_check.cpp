@@ -7,6 +7,7 @@
 #include "node/roles/campaign.h"
 #include "node/roles/rival_check.h"
 #include "node/roles/saved_mark.h"
+#include "node/roles/stop_note.h"
 #include "shard/rivals.h"
 
 namespace tideline {
@@ -54,17 +55,23 @@ bool saves_alone(const ShardRecord& record, const std::string& name) {
 }
 
 // Only the machine that it crashed on knows how far a single node had saved.
-Result<> require_no_move_after_crash(Links& links, const ShardRecord& record) {
+Result<> require_mark_after_crash(Links& links, const ShardRecord& record, Lsn log_end) {
+  const Config& config = links.config;
   if (record.stopped_at || record.lossy_timeline > record.timeline.number ||
-      record.last_rollback() >= record.timeline.number ||
-      links.repo.tally_keeper().home().state() != Home::State::kMoved ||
-      TRY(SavedMark::read(record, links.config)).timeline >= record.timeline)
+      record.last_rollback() >= record.timeline.number)
     return {};
-  return fail(ErrorCode::kUnavailable,
-              "{0} last ran on another machine, and etcd knows of no clean stop, so this folder may be an "
-              "older copy. Start {0} there; if that is lost for good, or this is its newest folder, run "
-              "`tideline failover --accept-data-loss`",
-              links.config.name);
+  if (!record.marked && links.repo.tally_keeper().home().state() != Home::State::kMoved) return {};
+  if (TRY(SavedMark::read(record, config)).timeline >= record.timeline ||
+      stop_note_vouches(config.data_dir, record, log_end))
+    return {};
+  const Path assurance = TRY(SavedMark::assurance_file(record, config));
+  if (examine(assurance)) return {};
+  return fail(
+      ErrorCode::kUnavailable,
+      "{0} last ran on another machine, or with another TIDELINE_MARK_DIR, and no clean stop is known, "
+      "so this folder may be an older copy. Start {0} as it ran. If this is surely its newest folder, "
+      "run `touch {1}`; or else `tideline failover --accept-data-loss`",
+      config.name, assurance.string());
 }
 
 // What a primary saved on one disk, only its machine may know of.
@@ -143,7 +150,8 @@ Result<> check_witnesses(Standing& standing, Links& links, const ShardRecord& re
 Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record, Reports probed,
                                  const std::stop_token& stop, const Names& lost) {
   TRY(check_witnesses(standing, links, record, probed, stop, lost));
-  return saves_alone(record, links.config.name) ? require_no_move_after_crash(links, record) : Result<>();
+  if (!saves_alone(record, links.config.name)) return {};
+  return require_mark_after_crash(links, record, standing.report().end);
 }
 
 }  // namespace tideline

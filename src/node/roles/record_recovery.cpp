@@ -111,6 +111,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   record.departed = 0;
   record.incarnations.clear();
   record.closed_at.reset();
+  record.marked = known.marked && !known.stopped_at;  // A recorded stop removes the mark.
   record.stopped_at.reset();
   for (const NodeReport& report : reports) {
     if (report.promised != record.claimed)

@@ -12,6 +12,7 @@
 #include "node/roles/handover.h"
 #include "node/roles/identity.h"
 #include "node/roles/leader.h"
+#include "node/roles/members_mark.h"
 #include "node/roles/peer_service.h"
 #include "node/roles/rollback.h"
 #include "node/watches/health_watch.h"
@@ -289,6 +290,7 @@ void run_roles(Storage& storage, Standing& standing, Links& links, Service& serv
   }
   // So that the first report is whole. get_ready() handles a failure.
   if (require_log_volume(storage.control())) (void)storage.open_log();
+  standing.led_under(read_members_mark(*links.records.known(), links.config));
   const std::unique_ptr<PeerService> answers = serve_members(storage, standing, links, service);
   const HealthWatch health(links.config, storage, standing, links.records, *links.peers, *links.others);
 

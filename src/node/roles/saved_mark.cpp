@@ -9,9 +9,8 @@ constexpr Format kFormat{"TLSVMARK", 1};
 
 enum Word : std::uint8_t { kPosition, kTimelineNumber, kTimelineId };
 
-// Not by folder, since a copy has another. A copy of the whole shard on this machine has other ports.
 std::string name_of(const ShardRecord& record, const Config& config) {
-  return fmt::format("saved-{}-{:08x}-{}", config.name, crc32c(record.id), config.peer_address.port);
+  return "saved-" + name_on_machine(record, config);
 }
 
 Result<std::shared_ptr<RunFile>> open_words(const ShardRecord& record, const Config& config) {
@@ -65,6 +64,14 @@ Result<File> open_file(const ShardRecord& record, const Config& config, Timeline
 }
 
 }  // namespace
+
+std::string name_on_machine(const ShardRecord& record, const Config& config) {
+  return fmt::format("{}-{:08x}-{}", config.name, crc32c(record.id), config.peer_address.port);
+}
+
+Result<Path> SavedMark::assurance_file(const ShardRecord& record, const Config& config) {
+  return TRY(with_advice(mark_folder())) / fmt::format("newest-{}-{:016x}", config.name, record.timeline.id);
+}
 
 Result<LogTip> SavedMark::read(const ShardRecord& record, const Config& config) {
   const std::shared_ptr<RunFile> opened = TRY(open_words(record, config));

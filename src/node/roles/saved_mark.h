@@ -10,6 +10,9 @@
 
 namespace tideline {
 
+// Not by folder, since a copy has another. A copy of the whole shard on this machine has other ports.
+[[nodiscard]] std::string name_on_machine(const ShardRecord& record, const Config& config);
+
 // Only the primary changes it. Copies share the mark.
 class SavedMark {
  public:
@@ -17,6 +20,8 @@ class SavedMark {
   static Result<LogTip> read(const ShardRecord& record, const Config& config);
   static Result<SavedMark> begin(const ShardRecord& record, const Config& config, Timeline timeline);
   static void remove(const ShardRecord& record, const Config& config);
+  // An operator makes this in place of a lost mark, to say that the folder is the newest. It counts once.
+  static Result<Path> assurance_file(const ShardRecord& record, const Config& config);
 
   // In the file, durably.
   [[nodiscard]] Result<> store(FlushMark flushed) const;

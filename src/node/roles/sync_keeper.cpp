@@ -164,15 +164,27 @@ void SyncKeeper::count() {
   SavedMark::remove(record, config_);
 }
 
+Result<SavedMark> SyncKeeper::begin_mark() {
+  SavedMark mark = TRY(SavedMark::begin(*links_.records.known(), config_, timeline_));
+  TRY(storage_.log().set_witness(std::bind_front(&SavedMark::store, mark)));
+  const auto note_mark = [this](ShardRecord& record) -> Result<> {
+    if (record.claimed != timeline_) return fail(ErrorCode::kConflict, "a newer timeline was claimed");
+    record.marked = true;
+    return {};
+  };
+  const Result<ShardRecord> noted = links_.records.update(note_mark, standing_.stopping());
+  if (noted) return mark;
+  (void)storage_.log().set_witness(nullptr);
+  return fail(noted.error());
+}
+
 void SyncKeeper::save_alone() {
   if (!mark_) {
-    Result<SavedMark> begun = SavedMark::begin(*links_.records.known(), config_, timeline_);
-    const Result<> marking =
-        begun ? storage_.log().set_witness(std::bind_front(&SavedMark::store, *begun)) : fail(begun.error());
-    lacks_mark_ = !marking;
-    if (!marking) {
+    Result<SavedMark> begun = begin_mark();
+    lacks_mark_ = !begun;
+    if (!begun) {
       sender_.count({});
-      return hold_off(marking.error());
+      return hold_off(begun.error());
     }
     mark_ = *std::move(begun);
   }

@@ -44,6 +44,7 @@ class SyncKeeper {
   [[nodiscard]] Seats choose(const ShardRecord& record);
   [[nodiscard]] Names leaving();
   void count();
+  [[nodiscard]] Result<SavedMark> begin_mark();
   void save_alone();
   bool settle(const ShardRecord& record, const std::stop_token& stop);
 

@@ -1,0 +1,15 @@
+// The epoch of a primary's last change of members, kept by its machine outside the data folder. If no standby
+// heard of that change, and the repository is away, nothing else shows that etcd and the folder predate it.
+#pragma once
+
+#include "node/config/config.h"
+#include "shard/record.h"
+
+namespace tideline {
+
+[[nodiscard]] Result<> store_members_mark(const ShardRecord& changed, const Config& config);
+
+// Zero if this machine knows of none.
+[[nodiscard]] std::uint64_t read_members_mark(const ShardRecord& record, const Config& config);
+
+}  // namespace tideline
