@@ -309,6 +309,14 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
         "failover {}`",
         fmt::join(needed, " and "), dispensable ? "--without " + needed.front() : "--accept-data-loss"));
   }
+  // Only its own machine can tell whether it is back on an older folder.
+  if (record.growing && self != record.primary && mandate != Mandate::kAcceptDataLoss &&
+      !vouches_alone(record, report_of(reports, record.primary))) {
+    return wait_because(
+        fmt::format("waiting for {} to lead, since it saved writes alone; if it cannot, run `tideline "
+                    "failover --accept-data-loss`",
+                    record.primary));
+  }
   if (record.is_barred(self) && mandate != Mandate::kAcceptDataLoss)
     return wait_because(
         fmt::format("it is barred from leading; to lift that, run `tideline node unbar {}`", self));

@@ -141,6 +141,38 @@ def test_nor_does_one_that_saved_alone_while_a_member_joined(lone_node, run_dir)
     assert not leads_after_a_start(lone_node, "--accept-data-loss")
 
 
+@pytest.mark.parametrize("witness", ["on this machine", "the archive holds"])
+def test_a_newcomer_does_not_help_an_older_folder_to_lead(lone_node, run_dir, witness):
+    shard = lone_node
+    shard.sql(TABLE)
+    shard.run("node", "add", "n2", env={"TIDELINE_FAULTS": "log.sync=crash"}, check=False)
+    shard.await_state("n2", "down")
+    shard.run("cluster", "stop", "n2")
+    shard.await_archive()
+    older_marks = {file: file.read_bytes() for file in run_dir.iterdir()}
+    shard.snapshot("n1", "older")
+    conninfo = shard.conninfo("n1")
+    if witness == "on this machine":
+        with repository_away(shard):
+            sql(conninfo, PAY)
+            crash(shard, "n1")
+    else:
+        sql(conninfo, PAY)
+        shard.await_archive()
+        crash(shard, "n1")
+        for file, mark in older_marks.items():
+            file.write_bytes(mark)
+    put_the_older_files_back(shard)
+    for name in ("n1", "n2"):
+        shard.run("cluster", "start", name)
+
+    def both_wait():
+        return witness in shard.reason("n1") and "saved writes alone" in shard.reason("n2")
+
+    eventually("a decision", lambda: shard.status()["primary"] or both_wait())
+    assert not shard.status()["primary"]
+
+
 def test_a_single_node_restarts_though_the_disk_of_its_mark_is_full(mount, marks, new_shard):
     mount(marks, "-t", "tmpfs", "-o", "size=1m", "tmpfs")
     lone_node = new_shard().up(standbys=0)

@@ -8,6 +8,7 @@ import signal
 import harness
 import pytest
 from harness import Payments, eventually
+from unarchived_writes import crash
 
 from tests.cluster.test_older_etcd import leader_or_reason, snapshot_etcd
 from tests.cluster.test_sync_set import lose_together
@@ -118,3 +119,33 @@ def test_so_does_the_primarys_machine_while_the_repository_is_away(new_shard):
     shard = pay_with_a_newcomer_and_put_n1_back(new_shard)
     shard.run("cluster", "start", "n1", check=False)
     assert not leader_or_reason(shard, "n1", "newer shard record", "gone back in time")
+
+
+@pytest.mark.parametrize("witness", ["machine", "archive"])
+def test_a_pair_does_not_forget_that_its_primary_went_on_alone(new_shard, run_dir, witness):
+    shard = new_shard().up(standbys=1)
+    shard.run("pause")
+    primary = shard.conninfo("n1")
+    shard.sql(Payments.TABLE)
+    shard.await_archive()
+    shard.run("cluster", "stop", "n2")
+    shard.snapshot("n1", "older")
+    snapshot_etcd(shard)
+    remote = harness.Shard("--config", shard.dir / "n1.toml")
+    removal = ("node", "remove", "n2", "--accept-one-copy")
+    eventually("n2 is removed", lambda: remote.run(*removal, check=False).returncode == 0)
+    shard.await_state("n1", "primary")
+    if witness == "machine":
+        (shard.dir / "repo").rename(shard.dir / "unmounted")
+    harness.sql(primary, PAY)
+    if witness == "archive":
+        shard.await_archive()
+        shutil.rmtree(run_dir)
+    crash(shard, "n1")
+    shard.run("cluster", "stop", "etcd")
+    for name, copy in (("n1", "older"), ("etcd", "snapshot")):
+        shutil.rmtree(shard.dir / name)
+        (shard.dir / copy).rename(shard.dir / name)
+    for name in ("etcd", "n1", "n2"):
+        shard.run("cluster", "start", name, check=False)
+    assert not leader_or_reason(shard, "n1", "newer shard record", "the archive holds")

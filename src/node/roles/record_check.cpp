@@ -107,15 +107,19 @@ Result<> check_witnesses(Standing& standing, Links& links, const ShardRecord& re
   lock.unlock();
   if (!archive.is_ahead_of(record, probed)) {
     // It may be an older copy of itself.
-    const bool is_single = record.members.size() == 1 && record.timeline != Timeline();
-    if (!is_single && lost.empty() && doubt_about(record, standing.self(), probed) == Doubt::kNone) return {};
+    const bool is_single = saves_alone(record, links.config.name) && record.timeline != Timeline();
+    // No notice tells that a primary has removed its last standby.
+    const bool may_have_been_single =
+        is_single || (record.members.size() == 2 && may_be_left_behind(record, probed));
+    if (!may_have_been_single && lost.empty() && doubt_about(record, standing.self(), probed) == Doubt::kNone)
+      return {};
     if (is_single) TRY(require_no_stray_copy(links, record));
     const Duration patience = links.config.failover_timeout + (is_single ? kWaitForSoleWitness : Duration());
     const Glances glances = glance_at_archives(links, record, standing.report().history, patience, stop);
     const std::optional<Glance>& seen = glances.first;
     const auto witness = [&](Reports reports) {
       if (is_single && (!seen || seen->unsure))
-        return require_archive(links, record, reports.front(), seen, stop);
+        return require_archive(links, record, standing.report(), seen, stop);
       return rule_out_rivals(links, record, reports, lost, stop);
     };
     archive = glances.proven;
