@@ -9,7 +9,7 @@ from tests.cluster.test_older_etcd import leader_or_reason
 from tests.shard.test_model import verify
 
 
-@known_issue("without the repository, nothing shows a new member that etcd and a whole machine have forgotten")
+@known_issue("without the repository, nothing shows a newcomer that etcd and a whole machine have forgotten")
 def test_a_forgotten_newcomer_stops_an_election_while_the_repository_is_away(new_shard, run_dir):
     shard = pay_with_a_newcomer_and_put_n1_back(new_shard)
     shutil.rmtree(run_dir)
