@@ -64,10 +64,21 @@ std::size_t PublishedRelation::memory_bytes() const {
 
 std::vector<Bytes> PublishedRelation::introduction() const {
   std::vector<Bytes> messages;
+  introduce(outlet_, messages);
+  // As in PostgreSQL. Nothing else tells the consumer the identity of the partition's rows.
+  if (outlet_.levels_up > 0) introduce(own_outlet(), messages);
+  return messages;
+}
+
+PublishedRelation::Outlet PublishedRelation::own_outlet() const {
+  return {0, table_.oid, description_.schema, table_.name, table_.replica_identity, identity_columns(table_)};
+}
+
+void PublishedRelation::introduce(const Outlet& outlet, std::vector<Bytes>& messages) const {
   Bytes relation;
-  put_fields(relation, 'R', outlet_.oid, outlet_.schema, outlet_.name,
-             std::to_underlying(outlet_.replica_identity), static_cast<std::uint16_t>(columns_.size()));
-  const std::vector<std::uint16_t>& identity = outlet_.identity_columns;
+  put_fields(relation, 'R', outlet.oid, outlet.schema, outlet.name,
+             std::to_underlying(outlet.replica_identity), static_cast<std::uint16_t>(columns_.size()));
+  const std::vector<std::uint16_t>& identity = outlet.identity_columns;
   for (const std::uint16_t index : columns_) {
     const sql::Column& column = table_.columns[index];
     const sql::Type type = column.domain != 0 ? sql::TypeId{column.domain} : column.type;
@@ -77,7 +88,6 @@ std::vector<Bytes> PublishedRelation::introduction() const {
       put_fields(messages.emplace_back(), 'Y', type.oid(), found->second.schema, found->second.name);
   }
   messages.push_back(std::move(relation));
-  return messages;
 }
 
 void PublishedRelation::write_label(sql::TypeId type, std::int64_t rank, Bytes& out) const {

@@ -31,7 +31,10 @@ class PublishedRelation final : private sql::Environment {
 
  private:
   using Row = std::vector<sql::Value>;
+  using Outlet = sql::TableDescription::Outlet;
 
+  [[nodiscard]] Outlet own_outlet() const;
+  void introduce(const Outlet& outlet, std::vector<Bytes>& messages) const;
   void write_label(sql::TypeId type, std::int64_t rank, Bytes& out) const override;
   // False for an update that keeps the row's identity.
   bool decode_old_row(const sql::RowNote& note);
@@ -40,8 +43,7 @@ class PublishedRelation final : private sql::Environment {
 
   const sql::TableDescription description_;
   const sql::Table& table_ = description_.table;
-  sql::TableDescription::Outlet outlet_{
-      0, table_.oid, description_.schema, table_.name, table_.replica_identity, identity_columns(table_)};
+  Outlet outlet_ = own_outlet();
   const bool binary_;
   sql::Actions actions_ = 0;
   sql::Actions unfiltered_ = 0;

@@ -55,7 +55,41 @@ def test_a_publisher_that_starts_from_an_old_disk_stops_it(lone_node, source, fo
             )
 
 
-def test_so_does_one_that_loses_what_a_first_copy_has_brought(lone_node, source, folder):
+@pytest.mark.parametrize("streams_between", [False, True])
+@pytest.mark.parametrize("change", ["PUBLICATION other", "(origin = none)"])
+def test_it_does_so_under_other_options_too(lone_node, source, folder, change, streams_between):
+    sql(source, "CREATE PUBLICATION other FOR ALL TABLES")
+    subscribe(lone_node, source, PLAIN, "TABLE t", "WITH (copy_data = false)")
+    with running_postgres(folder / "old", "-c wal_level=logical", copy_of=source) as old:
+        make_primary_of_same_timeline(old, folder / "old")
+        sql(source, f"{FILLER.format(1_000_000)}; INSERT INTO t VALUES (1)")
+        assert outcome(lone_node, source) == "caught up"
+        sql(old, FILLER.format(4_000_000))
+        if streams_between:
+            lone_node.sql(f"ALTER SUBSCRIPTION s SET {change}")
+            assert outcome(lone_node, source) == "caught up"
+        lone_node.sql(f"ALTER SUBSCRIPTION s CONNECTION '{old}'; ALTER SUBSCRIPTION s SET {change}")
+        assert "is not the one that was followed" in outcome(lone_node, old)
+
+
+def test_a_sound_publisher_whose_slot_is_behind_passes_under_other_options(lone_node, source):
+    subscribe(lone_node, source, "CREATE TABLE t (id int)", "TABLE t", "WITH (enabled = false)")
+    sql(source, "SELECT pg_copy_logical_replication_slot('s', 'behind')")
+    for payment in (1, 2):
+        sql(source, f"INSERT INTO t VALUES ({payment})")
+        lone_node.sql("ALTER SUBSCRIPTION s ENABLE")
+        assert outcome(lone_node, source) == "caught up"
+    lone_node.sql("ALTER SUBSCRIPTION s DISABLE")
+    sql(source, "CREATE PUBLICATION other FOR ALL TABLES; DROP PUBLICATION feed")
+    sql(source, "INSERT INTO t VALUES (3)")
+    for change in ("SET (slot_name = 'behind')", "SET PUBLICATION other", "ENABLE"):
+        lone_node.sql(f"ALTER SUBSCRIPTION s {change}")
+    assert outcome(lone_node, source) == "caught up"
+    assert lone_node.sql("TABLE t ORDER BY 1") == [(1,), (2,), (3,)]
+
+
+@pytest.mark.parametrize("origin", ["any", "none"])
+def test_so_does_one_that_loses_what_a_first_copy_has_brought(lone_node, source, folder, origin):
     subscribe(lone_node, source, f"{PLAIN}; CREATE TABLE u (id int)", "ALL TABLES", "WITH (enabled = false)")
     with running_postgres(folder / "old", "-c wal_level=logical", copy_of=source) as old:
         make_primary_of_same_timeline(old, folder / "old")
@@ -69,7 +103,9 @@ def test_so_does_one_that_loses_what_a_first_copy_has_brought(lone_node, source,
             obstacle.execute("LOCK u")
             lone_node.sql("ALTER SUBSCRIPTION s ENABLE")
             eventually("one table is copied", lambda: lone_node.sql("TABLE t"))
-            lone_node.sql(f"ALTER SUBSCRIPTION s CONNECTION '{old}'")
+            lone_node.sql(
+                f"ALTER SUBSCRIPTION s CONNECTION '{old}'; ALTER SUBSCRIPTION s SET (origin = {origin})"
+            )
         await_error(lone_node, "is not the one that was followed")
 
 

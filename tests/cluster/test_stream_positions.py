@@ -36,7 +36,7 @@ def test_an_action_of_a_lower_publication_is_sent_under_the_roots_name(lone_node
     lone_node.sql(f"CREATE PUBLICATION top FOR TABLE t {narrow}")
     create_slot(lone_node)
     lone_node.sql("INSERT INTO t VALUES (1, 0), (2, 0); UPDATE t SET v = 5; DELETE FROM t")
-    assert kinds(first_messages(lone_node, "feed,top")) == "BRIUUDDC"
+    assert kinds(first_messages(lone_node, "feed,top")) == "BRRIUUDDC"
 
 
 def test_an_unlogged_partition_is_not_published(lone_node):

@@ -12,6 +12,7 @@ BY_DAY = """CREATE TABLE t (id int NOT NULL, day int, note text) PARTITION BY LI
     CREATE TABLE rest PARTITION OF t (PRIMARY KEY (id)) DEFAULT;
     ALTER TABLE t REPLICA IDENTITY FULL"""
 VIA_ROOT = "ALL TABLES WITH (publish_via_partition_root)"
+WHOLE_ROWS = "ALTER TABLE t1 REPLICA IDENTITY FULL; ALTER TABLE rest REPLICA IDENTITY FULL"
 ATTACH = "ALTER TABLE t ATTACH PARTITION t2 FOR VALUES IN (2)"
 
 source = test_subscription_set_ups.source
@@ -115,3 +116,57 @@ def test_a_row_with_a_large_value_is_found_by_its_partitions_key(lone_node, sour
     sql(source, "UPDATE t SET day = 6")
     assert outcome(lone_node, source) == "caught up"
     assert lone_node.sql("TABLE t") == sql(source, "TABLE t")
+
+
+@pytest.fixture(params=["postgresql", "shard"])
+def any_source(request, new_shard):
+    if request.param == "shard":
+        return new_shard("source").up(standbys=0).conninfo()
+    return request.getfixturevalue("source")
+
+
+def assert_catches_up(shard, source):
+    shard.sql("ALTER SUBSCRIPTION s ENABLE")
+    assert outcome(shard, source) == "caught up"
+    assert shard.sql("TABLE t ORDER BY 1, 2") == sql(source, "TABLE t ORDER BY 1, 2")
+
+
+@pytest.mark.parametrize("of_parent", ["FULL", "DEFAULT"])
+def test_a_whole_row_is_found_though_another_partition_has_its_key(lone_node, any_source, of_parent):
+    schema = f"{BY_DAY}; {WHOLE_ROWS}; ALTER TABLE t REPLICA IDENTITY {of_parent}"
+    follow_and_pause(lone_node, any_source, schema, VIA_ROOT)
+    sql(any_source, "INSERT INTO t VALUES (1, 1, 'kept'), (1, NULL, NULL); DELETE FROM t WHERE day IS NULL")
+    assert_catches_up(lone_node, any_source)
+
+
+def test_a_key_is_not_taken_for_a_whole_row_after_a_change_of_identity(lone_node, any_source):
+    follow_and_pause(lone_node, any_source, BY_DAY, VIA_ROOT)
+    sql(any_source, "INSERT INTO t VALUES (1, 1, 'deleted'), (1, NULL, NULL)")
+    sql(any_source, f"DELETE FROM t WHERE day = 1; {WHOLE_ROWS}")
+    lone_node.sql("ALTER SUBSCRIPTION s ENABLE")
+    assert "several partitions" in outcome(lone_node, any_source)
+
+
+@pytest.mark.parametrize(
+    "migration",
+    [
+        "CREATE TABLE t2 PARTITION OF t (PRIMARY KEY (id, day)) FOR VALUES IN (2)",
+        "ALTER TABLE t RENAME id TO number",
+    ],
+    ids=["other key", "renamed key"],
+)
+def test_a_row_is_found_by_the_key_that_its_partition_had_then(lone_node, any_source, migration):
+    follow_and_pause(lone_node, any_source, BY_DAY, VIA_ROOT)
+    sql(any_source, "INSERT INTO t VALUES (1, 1, 'old'); UPDATE t SET note = 'new'")
+    sql(any_source, migration)
+    assert_catches_up(lone_node, any_source)
+
+
+def test_a_row_is_found_among_unlike_keys_unless_they_name_two(lone_node, any_source):
+    by_note = "CREATE TABLE t2 PARTITION OF t (PRIMARY KEY (note)) FOR VALUES IN (2)"
+    follow_and_pause(lone_node, any_source, f"{BY_DAY}; {by_note}", VIA_ROOT)
+    updates = "UPDATE t SET id = 3 WHERE day = 2; UPDATE t SET note = '{}' WHERE day = 1"
+    sql(any_source, "INSERT INTO t VALUES (1, 1, 'a'), (2, 2, 'b');" + updates.format("c"))
+    assert_catches_up(lone_node, any_source)
+    sql(any_source, updates.format("b"))
+    assert "several partitions" in outcome(lone_node, any_source)

@@ -176,15 +176,34 @@ def test_each_change_is_applied_once_through_failovers(steady_shard, publisher):
     eventually("no slot is left", lambda: sql(publisher, SLOTS) == [])
 
 
-def test_a_table_with_only_some_parts_is_never_taken_for_whole(lone_node, publisher):
-    shard, schema = lone_node, "CREATE TABLE notes (body text)"
+def cut_first_copy_between_parts(shard, publisher, here):
     shard.run("cluster", "stop", "n1")
     shard.run("cluster", "start", "n1", env={"TIDELINE_FAULTS": "subscription.parts_committed=fail@1"})
     shard.primary()
-    sql(publisher, f"{schema}; INSERT INTO notes SELECT repeat('x', 1000) FROM generate_series(1, 20000)")
-    shard.sql(schema)
+    sql(
+        publisher, "CREATE TABLE notes (body) AS SELECT rpad(n::text, 999) FROM generate_series(1, 20000) n"
+    )
+    shard.sql(here)
     subscribe(shard, publisher, "")
+
+
+@pytest.mark.parametrize(
+    "shape",
+    ["(body text)", "(body text) PARTITION BY LIST (body); CREATE TABLE rest PARTITION OF notes DEFAULT"],
+    ids=["plain", "partitioned"],
+)
+def test_a_first_copy_goes_on_after_some_parts_were_committed(lone_node, publisher, shape):
+    cut_first_copy_between_parts(lone_node, publisher, f"CREATE TABLE notes {shape}")
+    catch_up(lone_node.conninfo(), publisher)
+    assert lone_node.sql("SELECT sync_error_count > 0 FROM pg_stat_subscription_stats") == [(True,)]
+    assert lone_node.sql("SELECT count(*), count(DISTINCT body) FROM notes") == [(20000, 20000)]
+
+
+def test_a_table_with_only_some_parts_is_never_taken_for_whole(lone_node, publisher):
+    shard = lone_node
+    cut_first_copy_between_parts(shard, publisher, "CREATE TABLE notes AS SELECT 'own'::text AS body")
     await_error(shard, "only a part")
+    assert shard.sql("SELECT count(*) FROM notes WHERE body = 'own'") == [(1,)]
     shard.sql("TRUNCATE notes")
     catch_up(shard.conninfo(), publisher)
     assert_equal(shard.conninfo(), publisher)

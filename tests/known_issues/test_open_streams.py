@@ -36,21 +36,6 @@ def test_a_confirmed_commit_does_not_come_again(lone_node):
         assert ids == [2]
 
 
-@known_issue("under other publications, the publisher's log cannot be known again")
-def test_a_publisher_that_goes_back_is_noticed_under_another_publication(lone_node, source, folder):
-    sql(source, "CREATE PUBLICATION other FOR ALL TABLES")
-    subscribe(lone_node, source, PLAIN, "TABLE t", "WITH (copy_data = false)")
-    with running_postgres(folder / "old", "-c wal_level=logical", copy_of=source) as old:
-        make_primary_of_same_timeline(old, folder / "old")
-        sql(source, f"{FILLER.format(1_000_000)}; INSERT INTO t VALUES (1)")
-        assert outcome(lone_node, source) == "caught up"
-        sql(old, FILLER.format(4_000_000))
-        lone_node.sql(f"ALTER SUBSCRIPTION s CONNECTION '{old}'; ALTER SUBSCRIPTION s SET PUBLICATION other")
-        result = outcome(lone_node, old)
-    with shows_the_bug():
-        assert result != "caught up"
-
-
 @known_issue("salvage sees only the foreign keys of its two moments")
 def test_salvage_finds_the_cascade_of_a_key_that_came_and_went(new_shard):
     shard = start(new_shard)

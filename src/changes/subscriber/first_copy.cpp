@@ -7,6 +7,7 @@
 #include "changes/subscriber/tail_check.h"
 #include "runtime/either_stop.h"
 #include "runtime/fault.h"
+#include "sql/catalog/partitions.h"
 #include "sql/types/text.h"
 
 namespace tideline::changes {
@@ -149,14 +150,35 @@ class Copier {
   Bytes piece_;
 };
 
-void require_emptied(LocalSession& session, const TableToCopy& table) {
-  require_success(session.sql().parse("", "SELECT 1 FROM " + quoted_name(table.name) + " LIMIT 1", {}));
-  const bool has_rows = session.execute("", {});
-  require_success(session.sql().sync());
-  if (!has_rows) return;
-  throw SqlError(sql::sqlstate::kNotInPrerequisiteState, "table {} has only a part of its first copy",
-                 quoted_name(table.name))
-      .with_hint("Delete its rows, and it is copied again.");
+bool has_other_writers(sql::Runtime& runtime, const sql::Catalog& catalog, const sql::Table& table,
+                       const std::set<txn::TransactionId>& writers) {
+  const txn::Snapshot snapshot = sql::must(runtime.transaction.latest_snapshot());
+  for (const sql::Table* leaf : sql::tree_of(catalog, table)) {
+    if (leaf->is_partitioned()) continue;
+    txn::Cursor rows =
+        runtime.transaction.scan(snapshot, leaf->tree, {}, Direction::kForward, txn::Fetch::kKeys);
+    while (const txn::Row* row = sql::must(rows.next())) {
+      if (!writers.contains(txn::TransactionId{row->header.writer})) return true;
+      runtime.check_interrupts();
+    }
+  }
+  return false;
+}
+
+// Their snapshot is gone, so the rest cannot be added. What anyone else has written is not ours to delete.
+void remove_parts(LocalSession& session, const TableToCopy& copy, const std::set<txn::TransactionId>& parts) {
+  const std::string name = quoted_name(copy.name);
+  session.begin_applying();
+  session.run("LOCK " + name + " IN EXCLUSIVE MODE");
+  const sql::CatalogPtr catalog = session.runtime().latest_catalog();
+  const sql::Table* table = session.find_table(*catalog, copy.name);
+  if (table == nullptr || has_other_writers(session.runtime(), *catalog, *table, parts)) {
+    throw SqlError(sql::sqlstate::kNotInPrerequisiteState, "table {} has only a part of its first copy", name)
+        .with_hint("Delete its rows, and it is copied again.");
+  }
+  session.as_owner_of(*table, [&] { session.run("DELETE FROM " + name); });
+  session.hold_definition();
+  session.run("COMMIT");
 }
 
 std::vector<TableToCopy> tables_to_copy(const sql::Subscription& subscription, LocalSession& session,
@@ -172,7 +194,7 @@ std::vector<TableToCopy> tables_to_copy(const sql::Subscription& subscription, L
     tables.push_back(
         {table, subscribed.entry, {std::string(sql::schema_name(catalog, table->schema)), table->name}});
     tables.back().calls_functions = table->calls_routines || has_replica_triggers(catalog, *table);
-    if (copied != progress.end()) require_emptied(session, tables.back());
+    if (copied != progress.end()) remove_parts(session, tables.back(), copied->second.parts);
   }
   return tables;
 }
@@ -263,7 +285,12 @@ void copy_new_tables(const Assignment& assignment, LocalSession& session,
     if (table.pages == 0) continue;
     side_by_side(kCopiers, stop.source(), [&](std::size_t part) { copiers[part].copy(table, part); });
     for (Copier& copier : copiers) copier.session.hold_definition();
-    for (std::size_t part = 1; part < kCopiers; ++part) copiers[part].session.commit(table.entry, {});
+    sql::PublisherPosition unfinished;
+    for (std::size_t part = 1; part < kCopiers; ++part) {
+      LocalSession& writer = copiers[part].session;
+      unfinished.parts.insert(sql::must(writer.runtime().transaction.claim_id()));
+      writer.commit(table.entry, unfinished);
+    }
     sql::must(fault_point("subscription.parts_committed"));
     finish(copiers[0], table);
   }

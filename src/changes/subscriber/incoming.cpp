@@ -49,9 +49,9 @@ class MessageReader {
   decltype(Message::content) content() {
     switch (const char kind = number<char>()) {
       case 'B': {
-        Begin begin{position(), number<std::int64_t>()};
-        if (begin.time == 0) begin.time = 1;  // As from a session with a replication origin.
-        in_.get_raw(sizeof(std::uint32_t));   // Its id.
+        const Lsn commit = position();
+        const Begin begin = Begin::of(commit, number<std::int64_t>());
+        in_.get_raw(sizeof(std::uint32_t));  // Its id.
         return begin;
       }
       case 'C':
@@ -72,7 +72,7 @@ class MessageReader {
 
   Relation relation() {
     Relation read{number<std::uint32_t>(), text(), text()};
-    number<char>();  // Its kind of identity, which the columns' flags spell out.
+    read.has_full_identity = number<char>() == 'f';
     for (auto left = number<std::uint16_t>(); left > 0; --left) {
       read.in_identity.push_back((number<std::uint8_t>() & 1) != 0);
       read.columns.push_back(text());

@@ -14,6 +14,9 @@ struct Keepalive {
   bool wants_reply = false;
 };
 struct Begin {
+  // A session with a replication origin may commit without a time.
+  static Begin of(Lsn commit, std::int64_t time) { return {commit, time != 0 ? time : 1}; }
+
   Lsn commit;
   std::int64_t time = 0;  // Never zero, which in a StreamTail stands for no commit.
 };
@@ -27,6 +30,7 @@ struct Relation {
   std::string name;
   std::vector<std::string> columns;
   std::vector<bool> in_identity;
+  bool has_full_identity = false;
 };
 struct Field {
   enum Kind : char { kNull = 'n', kUnchanged = 'u', kText = 't', kBinary = 'b' };

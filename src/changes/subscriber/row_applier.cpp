@@ -1,6 +1,7 @@
 #include "changes/subscriber/row_applier.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "changes/subscriber/publisher_catalog.h"
 #include "sql/catalog/partitions.h"
@@ -114,6 +115,7 @@ void RowApplier::learn(const incoming::Relation& relation) {
   Target& target = targets_[relation.id];
   forget_statements(target);
   target = {.remote = relation};
+  partitions_.take(relation);
 }
 
 void RowApplier::forget_statements(Target& target) {
@@ -158,29 +160,44 @@ void RowApplier::resolve(Target& target) {
 }
 
 std::set<RowApplier::Key> RowApplier::read_leaf_keys(const Target& target) {
-  PublisherLink link = assignment_.connect(PublisherLink::Kind::kPlain, session_.ended());
-  auto named = read_keys_of_partitions(link, target.remote.id);
-  if (named.empty()) named = keys_of_partitions(*target.catalog, *target.table);  // It may have dropped them.
+  std::set<std::set<std::string>> named;
+  if (const PartitionIdentities::Seen* seen = partitions_.under(target.remote.id)) {
+    named = seen->keys;
+  } else {
+    PublisherLink link = assignment_.connect(PublisherLink::Kind::kPlain, session_.ended());
+    named = read_keys_of_partitions(link, target.remote.id);
+    // It may have dropped them.
+    if (named.empty()) named = keys_of_partitions(*target.catalog, *target.table);
+  }
   std::set<Key> keys;
   for (const std::set<std::string>& names : named) keys.insert(places_of(names, target.remote));
+  keys.erase(Key());
   return keys;
 }
 
 // Under a parent's name, the publisher announces the parent's identity but sends the partition's, with NULL
-// for the other columns, or no old row if that key has stayed. Empty if the change cannot be of that kind.
-RowApplier::Key RowApplier::leaf_key_in(Target& target, const RowChange& change) {
+// for the other columns, or no old row if that key has stayed. Gives each key that the change may have had.
+std::set<RowApplier::Key> RowApplier::leaf_keys_in(Target& target, const RowChange& change) {
   if (target.is_own_key || change.action == RowChange::kInsert) return {};
-  const auto is_null = [&](std::size_t at) { return change.before[at].kind == Field::kNull; };
+  const auto is_absent = [&](std::size_t at) {
+    return change.identity()[at].kind == Field::kNull || change.identity()[at].kind == Field::kUnchanged;
+  };
   const bool falls_short = change.before.empty() ? target.key.size() == target.remote.columns.size()
-                                                 : std::ranges::any_of(target.key, is_null);
+                                                 : std::ranges::any_of(target.key, is_absent);
   if (!falls_short && !target.key.empty()) return {};
   if (!target.leaf_keys) target.leaf_keys = read_leaf_keys(target);
-  if (change.before.empty()) return target.leaf_keys->size() == 1 ? *target.leaf_keys->begin() : Key();
-  Key sent;
-  for (std::size_t at = 0; at < change.before.size(); ++at) {
-    if (!is_null(at)) sent.push_back(at);
-  }
-  return target.leaf_keys->contains(sent) ? sent : Key();
+  std::set<Key> keys = *target.leaf_keys;
+  std::erase_if(keys, [&](const Key& key) { return std::ranges::any_of(key, is_absent); });
+  if (change.before.empty()) return keys;
+
+  Key all(change.before.size());
+  std::iota(all.begin(), all.end(), 0);
+  Key sent = all;
+  std::erase_if(sent, is_absent);
+  if (keys.contains(sent)) return {sent};
+  const PartitionIdentities::Seen* seen = partitions_.under(target.remote.id);
+  if (target.key.empty() && seen != nullptr && seen->whole_rows) return {all};
+  return {};
 }
 
 void RowApplier::lay_out(const Target& target, const RowChange& change, Match match) {
@@ -228,13 +245,13 @@ std::string RowApplier::condition_for(const Target& target, const RowChange& cha
     throw SqlError(sql::sqlstate::kNotInPrerequisiteState,
                    "the publisher did not say which row of table {} it changed", name_of(target.remote));
   }
-  return fmt::format(" WHERE {}", fmt::join(tests, " AND "));
+  return fmt::format("{}", fmt::join(tests, " AND "));
 }
 
 std::string RowApplier::statement_for(const Target& target, const RowChange& change, Match match) {
   const std::string table = name_of(target.remote);
   if (change.action == RowChange::kDelete)
-    return "DELETE FROM " + table + condition_for(target, change, match, 0);
+    return "DELETE FROM " + table + " WHERE " + condition_for(target, change, match, 0);
   if (change.after.empty() && change.action == RowChange::kInsert)
     return "INSERT INTO " + table + " DEFAULT VALUES";
   std::vector<std::string> values;
@@ -252,7 +269,7 @@ std::string RowApplier::statement_for(const Target& target, const RowChange& cha
     values.push_back(change.action == RowChange::kInsert ? value : fmt::format("{} = {}", column, value));
   }
   if (change.action == RowChange::kUpdate)
-    return fmt::format("UPDATE {} SET {}{}", table, fmt::join(values, ", "),
+    return fmt::format("UPDATE {} SET {} WHERE {}", table, fmt::join(values, ", "),
                        condition_for(target, change, match, parameters));
   return fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES ({})", table,
                      quoted_list(target.remote.columns), fmt::join(values, ", "));
@@ -283,14 +300,17 @@ void RowApplier::apply(const RowChange& change, Lsn commit) {
   if (!fits(change, target.remote))
     throw SqlError(sql::sqlstate::kProtocolViolation,
                    "the publisher sent a row with a wrong number of columns");
-  target.leaf_key = leaf_key_in(target, change);
+  const std::set<Key> leaf_keys = leaf_keys_in(target, change);
   session_.as_owner_of(*target.table, [&] {
-    if (target.leaf_key.empty()) {
+    if (leaf_keys.empty()) {
       if (!target.spelled.empty() && write(target, change, Match::kIdentical)) return;
       if (write(target, change, Match::kEqual)) return;
     } else {
-      require_unambiguous(target, change);
-      if (write(target, change, Match::kLeafKey)) return;
+      require_unambiguous(target, change, leaf_keys);
+      for (const Key& key : leaf_keys) {
+        target.leaf_key = key;
+        if (write(target, change, Match::kLeafKey)) return;
+      }
     }
     throw missing_row(target, change);
   });
@@ -302,12 +322,23 @@ bool RowApplier::write(Target& target, const RowChange& change, Match match) {
   return session_.execute(statement, parameters_) || change.action == RowChange::kInsert;
 }
 
-void RowApplier::require_unambiguous(Target& target, const RowChange& change) {
-  lay_out(target, {.action = RowChange::kDelete, .before = change.identity()}, Match::kLeafKey);
-  form_[0] = 'S';
+// The changed row has one of these keys. So if only one row has any, it is that one.
+void RowApplier::require_unambiguous(Target& target, const RowChange& change, const std::set<Key>& keys) {
+  std::string form = "S";
+  std::vector<sql::BoundParameter> parameters;
+  std::vector<std::string> conditions;
+  for (const Key& key : keys) {
+    target.leaf_key = key;
+    conditions.push_back(condition_for(target, change, Match::kLeafKey, parameters.size()));
+    lay_out(target, {.action = RowChange::kDelete, .before = change.identity()}, Match::kLeafKey);
+    form += form_;
+    parameters.insert(parameters.end(), parameters_.begin(), parameters_.end());
+  }
+  form_ = std::move(form);
+  parameters_ = std::move(parameters);
   const auto text = [&] {
-    return "SELECT 1 FROM " + name_of(target.remote) + condition_for(target, change, Match::kLeafKey, 0) +
-           " OFFSET 1";
+    return fmt::format("SELECT 1 FROM {} WHERE {} OFFSET 1", name_of(target.remote),
+                       fmt::join(conditions, " OR "));
   };
   if (!session_.execute(prepare(target, text), parameters_)) return;
   throw SqlError(sql::sqlstate::kNotInPrerequisiteState,

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "changes/subscriber/coverage.h"
+#include "changes/subscriber/partition_identities.h"
 
 namespace tideline::changes {
 
@@ -13,6 +14,9 @@ class RowApplier {
       : session_(session), assignment_(assignment), coverage_(session, assignment, std::move(progress)) {}
 
   void learn(const incoming::Relation& relation);
+  // Of each change, whether it is then applied or not.
+  void learn(const incoming::RowChange& change) { partitions_.take_change_of(change.relation); }
+  void learn(const incoming::Truncation& /*truncation*/) { partitions_.take_change_of(0); }
   // A hint that apply() will follow. See Session::anticipate().
   void anticipate(const incoming::RowChange& change);
   // Throws if the row is missing, or cannot be written.
@@ -30,7 +34,7 @@ class RowApplier {
 
     incoming::Relation remote;
     std::optional<std::set<Key>> leaf_keys;  // Those of its partitions, once a change has needed them.
-    Key leaf_key;                            // The one that the present change may have sent.
+    Key leaf_key;                            // The one that is being tried.
     // The rest is as of this catalog.
     sql::CatalogPtr catalog;
     const sql::Table* table = nullptr;  // Null only if no change can be applied.
@@ -44,14 +48,14 @@ class RowApplier {
   Target& target_of(std::uint32_t relation);
   void resolve(Target& target);
   [[nodiscard]] std::set<Key> read_leaf_keys(const Target& target);
-  [[nodiscard]] Key leaf_key_in(Target& target, const incoming::RowChange& change);
+  [[nodiscard]] std::set<Key> leaf_keys_in(Target& target, const incoming::RowChange& change);
   void forget_statements(Target& target);
   // Sets `form_` and `parameters_`.
   void lay_out(const Target& target, const incoming::RowChange& change, Match match);
   const std::string& prepare(Target& target, const std::function<std::string()>& text);
   // False if there is no such row.
   [[nodiscard]] bool write(Target& target, const incoming::RowChange& change, Match match);
-  void require_unambiguous(Target& target, const incoming::RowChange& change);
+  void require_unambiguous(Target& target, const incoming::RowChange& change, const std::set<Key>& keys);
   [[nodiscard]] static std::string statement_for(const Target& target, const incoming::RowChange& change,
                                                  Match match);
   [[nodiscard]] static std::string condition_for(const Target& target, const incoming::RowChange& change,
@@ -62,6 +66,7 @@ class RowApplier {
   const Assignment& assignment_;
   const Coverage coverage_;
   std::unordered_map<std::uint32_t, Target> targets_;
+  PartitionIdentities partitions_;
   std::uint64_t statements_made_ = 0;
   std::string form_;  // All that the text of a change's statement depends on.
   std::vector<sql::BoundParameter> parameters_;

@@ -28,13 +28,14 @@ class StreamReceiver {
         session_(session),
         link_(link),
         rows_(session, assignment, session.progress()),
-        tail_(stored, slot_position),
+        tail_(stored.tail, stored.position, slot_position),
         stored_(stored),
         passed_(stored_.position),
         stored_by_(session.runtime().transaction.dependency()) {
     for (const auto& [entry, copy] : session.progress()) {
-      if (copy.position > stored.position && copy.tail.options == stored.tail.options)
-        tails_of_copies_.try_emplace(copy.position, copy, std::max(slot_position, stored.tail.start));
+      if (copy.position > stored.position && copy.tail.filter == stored.tail.filter)
+        tails_of_copies_.try_emplace(copy.position, copy.tail, copy.position,
+                                     std::max(slot_position, stored.tail.start));
     }
   }
 
@@ -106,12 +107,14 @@ class StreamReceiver {
     open_commit_ = begin.commit;
     stored_.tail.start = begin.commit;
     stored_.tail.commit_time = begin.time;
+    stored_.former_tails.clear();
     if (!repeats_) session_.begin_applying();
   }
 
   // A row's change, or a truncation.
   void take(const auto& change) {
     require_order(open_commit_.has_value());
+    rows_.learn(change);
     if (!skips()) rows_.apply(change, open_commit_.value_or(Lsn()));
   }
 

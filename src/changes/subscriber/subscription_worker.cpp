@@ -71,7 +71,13 @@ Lsn require_no_gap(const Assignment& assignment, const std::stop_token& stop, Ls
   for (const auto& [entry, reached] : progress) {
     if (reached.position >= stored.position) require_same_history(link, reached, present);
   }
-  require_no_gap(assignment, session.ended(), stored.position);
+  const Lsn confirmed = require_no_gap(assignment, session.ended(), stored.position);
+  std::map<Lsn, sql::StreamTail> former_tails;
+  for (auto& [entry, reached] : progress) {
+    if (!link.is_tideline()) set_former_tail_aside(subscription, reached);
+    former_tails.insert(reached.former_tails.begin(), reached.former_tails.end());
+  }
+  check_former_tails(assignment, former_tails, confirmed, session.ended());
   assignment.show([&](sql::SubscriptionActivity& shown) {
     shown.failed_before = std::min(shown.failed_before, present.position);
     if (shown.error && shown.error->sqlstate == kConnectionFailure) shown.error.reset();

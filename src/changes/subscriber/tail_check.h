@@ -12,6 +12,12 @@ inline constexpr sql::SqlState kPublisherWentBack = "55T01";
 inline constexpr Duration kLongestSilence = 60s;
 inline constexpr std::string_view kCopyAnew = "Drop the subscription, empty its tables, and create it again.";
 
+// A stream under other publications, or another `origin`, has other commits. So it cannot check such a tail.
+void set_former_tail_aside(const sql::Subscription& subscription, sql::PublisherPosition& reached);
+// Throws kPublisherWentBack. The slot must be free.
+void check_former_tails(const Assignment& assignment, const std::map<Lsn, sql::StreamTail>& tails,
+                        Lsn slot_position, const std::stop_token& stop);
+
 // Starts the slot's stream at `tail`. That is first begun anew at `position`, unless it can be checked.
 void start_stream(PublisherLink& link, const sql::Subscription& subscription, Lsn position,
                   sql::StreamTail& tail);
@@ -24,9 +30,9 @@ void start_stream(PublisherLink& link, const sql::Subscription& subscription, Ls
 class TailCheck {
  public:
   // A slot lies on its log's disk, so the log before `slot_position` is the one that was followed.
-  TailCheck(const sql::PublisherPosition& stored, Lsn slot_position)
-      : tail_(stored.tail),
-        end_(stored.position),
+  TailCheck(sql::StreamTail tail, Lsn end, Lsn slot_position)
+      : tail_(std::move(tail)),
+        end_(end),
         checked_(std::max(tail_.start, slot_position)),
         awaits_commit_(tail_.commit_time != 0 && slot_position <= tail_.start) {}
 

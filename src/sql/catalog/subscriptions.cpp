@@ -7,12 +7,27 @@ namespace {
 
 constexpr Format kProgressFormat{"TLSUBPOS", 1};
 
+void put_tail(Encoder& out, const StreamTail& tail) {
+  out.put_sized(tail.filter.publications).put(static_cast<std::uint8_t>(tail.filter.only_own));
+  out.put(tail.start).put(tail.commit_time);
+}
+
+StreamTail get_tail(Decoder& in) {
+  return {{std::string(in.get_sized()), in.get<std::uint8_t>() != 0}, in.get<Lsn>(), in.get<std::int64_t>()};
+}
+
 PublisherPosition decode_progress(ByteView stored) {
   Decoder in(must(kProgressFormat.open(stored)));
   PublisherPosition read{std::string(in.get_sized()), in.get<Lsn>()};
   if (in.finished()) return read;  // As 0.5.0 writes it.
   read.timeline = in.get<std::uint32_t>();
-  read.tail = {in.get<std::uint32_t>(), in.get<Lsn>(), in.get<std::int64_t>()};
+  read.tail = get_tail(in);
+  for (std::uint64_t left = in.get_varint(); left > 0 && in.ok(); --left) {
+    const auto end = in.get<Lsn>();
+    read.former_tails[end] = get_tail(in);
+  }
+  for (std::uint64_t left = in.get_varint(); left > 0 && in.ok(); --left)
+    read.parts.insert(in.get<txn::TransactionId>());
   while (in.ok() && !in.finished()) read.sources.insert(in.get<Oid>());
   return read;
 }
@@ -41,7 +56,11 @@ void write_progress(txn::Transaction& transaction, const Subscription& subscript
   Bytes plain;
   Encoder out(plain);
   out.put_sized(reached.system_id).put(reached.position).put(reached.timeline);
-  out.put(reached.tail.options).put(reached.tail.start).put(reached.tail.commit_time);
+  put_tail(out, reached.tail);
+  out.put_varint(reached.former_tails.size());
+  for (const auto& [end, tail] : reached.former_tails) put_tail(out.put(end), tail);
+  out.put_varint(reached.parts.size());
+  for (const txn::TransactionId part : reached.parts) out.put(part);
   for (const Oid source : reached.sources) out.put(source);
   const Bytes value = kProgressFormat.seal(plain);
   transaction.leave_out_of_summaries(subscription.tree);

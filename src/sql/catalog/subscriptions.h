@@ -44,10 +44,17 @@ void fields(auto& io, Is<Subscription> auto& x) {
   io.optional();
 }
 
+// The options that choose which commits a stream has.
+struct StreamFilter {
+  std::string publications;  // Quoted, in a list. Empty if nothing is known.
+  bool only_own = false;     // origin = none
+  bool operator==(const StreamFilter&) const = default;
+};
+
 // The end of a stream, by which a publisher's log is known again. From `start` on there was at most one
 // commit, which began just there.
 struct StreamTail {
-  std::uint32_t options = 0;  // A checksum of those that choose the commits. Zero if nothing is known.
+  StreamFilter filter;
   Lsn start;
   std::int64_t commit_time = 0;  // Zero if there was none.
 };
@@ -57,8 +64,10 @@ struct PublisherPosition {
   std::string system_id;
   Lsn position;
   std::uint32_t timeline = 0;  // PostgreSQL's, or zero if it is not known.
-  StreamTail tail;             // Of the stream.
-  std::set<Oid> sources;       // Of a copy: the publisher's table and its partitions, as of then.
+  StreamTail tail;
+  std::map<Lsn, StreamTail> former_tails;  // Under other filters, by their ends. Kept until the next commit.
+  std::set<Oid> sources;                   // Of a copy: the publisher's table and its partitions, as of then.
+  std::set<txn::TransactionId> parts;      // Of an unfinished copy: the writers of its rows.
 };
 
 // The stream's entry. A table's says as of when it was copied, or has no position if only a part was.
