@@ -10,6 +10,8 @@ from tests.cluster.test_salvage_doubts import start
 PAYMENTS = "CREATE TABLE t (id int PRIMARY KEY, amount int); INSERT INTO t VALUES (1, 5)"
 CARDS = f"""{PAYMENTS}; CREATE TABLE cards (id int PRIMARY KEY, account int);
     INSERT INTO cards VALUES (7, 1), (8, NULL)"""
+WALLETS = """CREATE TABLE wallets (id int PRIMARY KEY REFERENCES t ON DELETE CASCADE);
+    INSERT INTO wallets VALUES (1)"""
 
 
 def salvage_after(shard, schema, statements, *words):
@@ -44,12 +46,27 @@ def test_a_younger_foreign_key_is_followed(new_shard):
 
 def test_a_foreign_key_on_a_younger_column_is_a_doubt(new_shard):
     shard = start(new_shard)
-    wallets = """CREATE TABLE wallets (id int PRIMARY KEY REFERENCES t ON DELETE CASCADE);
-        INSERT INTO wallets VALUES (1)"""
-    assert not salvage_after(shard, CARDS, f"{wallets}; DELETE FROM t")
+    assert not salvage_after(shard, CARDS, f"{WALLETS}; DELETE FROM t")
     for parent in ("t", "wallets"):
         link = f"ALTER TABLE cards ADD owner int DEFAULT 1 REFERENCES {parent} ON DELETE CASCADE"
-        assert "cards may have lost rows" in salvage_after(shard, CARDS, f"{wallets}; {link}; DELETE FROM t")
+        assert "cards may have lost rows" in salvage_after(shard, CARDS, f"{WALLETS}; {link}; DELETE FROM t")
+
+
+def test_a_foreign_key_that_came_and_went_is_a_doubt(new_shard):
+    shard = start(new_shard)
+    link = "ALTER TABLE cards ADD CONSTRAINT brief FOREIGN KEY (account) REFERENCES {} ON DELETE CASCADE"
+    direct, unlink = link.format("t"), "ALTER TABLE cards DROP CONSTRAINT brief"
+    for steps in (
+        f"{direct}; DELETE FROM t; {unlink}",
+        f"{direct}; TRUNCATE t CASCADE; {unlink}",
+        f"{WALLETS}; {link.format('wallets')}; DELETE FROM t; {unlink}",
+        f"{WALLETS}; {link.format('wallets')}; DELETE FROM t; DROP TABLE wallets CASCADE",
+    ):
+        assert "cards may have lost rows" in salvage_after(shard, CARDS, steps)
+    crowd = f"{WALLETS}; DROP TABLE wallets;" * 200
+    assert "Any table" in salvage_after(shard, CARDS, f"{direct}; {crowd} DELETE FROM t; {unlink}")
+    assert not salvage_after(shard, f"{CARDS}; {direct}; {unlink}", "DELETE FROM t")
+    assert not salvage_after(shard, CARDS, f"{WALLETS}; DELETE FROM t; DROP TABLE wallets")
 
 
 def test_renamed_labels_are_noticed_inside_other_types(new_shard):

@@ -141,10 +141,12 @@ class LostRows {
       if (!place.searched) continue;
       TRY(drop_settled_doubts(place));
       TRY(suspect_changed_keys(place));
+      TRY(note_passing_keys(place));
       for (const std::string& name : unfollowed_[&place]) {
         if (place.lost.rows + place.back.rows == 0) break;
-        found_.doubts.insert(name +
-                             " may have lost rows or links too, by a foreign key on columns that are new.");
+        found_.doubts.insert(
+            name +
+            " may have lost rows or links too, by a foreign key that is on new columns, or came and went.");
       }
       for (const TableShape::ForeignKey& key : place.table.then.links) TRY(place_of(key.parent));
       if (TRY(TableMatch::read(past_, present_, table, search_.same_history)) != place.table)
@@ -205,17 +207,33 @@ class LostRows {
     return &keys;
   }
 
-  // A cascade may also pass through tables that are new.
+  Result<> note_passing_keys(const FoundRows& parent) {
+    if (parent.lost.rows + parent.back.rows == 0) return {};
+    std::set<std::string> family = parent.table.then.family;
+    family.insert(parent.table.target().family.begin(), parent.table.target().family.end());
+    for (const std::string& member : family) {
+      for (const std::string& child : TRY(passing_referrers(past_, present_, member)))
+        TRY(note_unfollowed(parent, child));
+    }
+    return {};
+  }
+
+  // A cascade may also pass through tables that are new, or that came and went.
   Result<> note_unfollowed(const FoundRows& parent, const std::string& child) {
     TextRow reached{child};
     for (std::size_t next = 0; next < reached.size(); ++next) {
-      const TableShape table = TRY(TableShape::read(present_, reached[next]));
-      if (TRY(has_table(past_, table.oid))) {
-        unfollowed_[&parent].insert(table.name);
+      const std::string oid = reached[next];
+      const bool is_left = TRY(has_table(present_, oid));
+      if (oid == kAnyTable) unfollowed_[&parent].insert("Any table");
+      if (TRY(has_table(past_, oid))) {
+        unfollowed_[&parent].insert(TRY(TableShape::read(is_left ? present_ : past_, oid)).name);
         continue;
       }
-      for (const TableShape::ForeignKey& key : table.referrers) {
-        if (std::ranges::count(reached, key.table) == 0) reached.push_back(key.table);
+      TextRow children = TRY(passing_referrers(past_, present_, oid));
+      const TableShape table = is_left ? TRY(TableShape::read(present_, oid)) : TableShape();
+      for (const TableShape::ForeignKey& key : table.referrers) children.push_back(key.table);
+      for (const std::string& each : children) {
+        if (std::ranges::count(reached, each) == 0) reached.push_back(each);
       }
     }
     return {};

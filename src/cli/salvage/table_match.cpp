@@ -77,7 +77,27 @@ TextRow old_names_of(const TableMatch& table, const TextRow& columns) {
   return old_names;
 }
 
+// Each with its table. A primary of 0.5.0 knows none.
+Result<TextRows> keys_added_to(SqlConnection& session, const std::string& parent) {
+  TextRows keys;
+  if (!TRY(understands(session, "SELECT tideline_added_keys(0)"))) return keys;
+  const TextRows oids = TRY(session.run("SELECT unnest(tideline_added_keys(" + parent + "))"));
+  for (std::size_t at = 0; at + 1 < oids.size(); at += 2) keys.push_back({oids[at][0], oids[at + 1][0]});
+  return keys;
+}
+
 }  // namespace
+
+Result<TextRow> passing_referrers(SqlConnection& past, SqlConnection& present, const std::string& parent) {
+  const TextRows old_keys = TRY(keys_added_to(past, parent));
+  TextRow tables;
+  for (const TextRow& key : TRY(keys_added_to(present, parent))) {
+    if (std::ranges::count(old_keys, key[0], [](const TextRow& old) { return old[0]; }) > 0) continue;
+    if (key[1] == kAnyTable || TRY(present.run("SELECT 1 FROM pg_constraint WHERE oid = " + key[0])).empty())
+      tables.push_back(key[1]);
+  }
+  return tables;
+}
 
 Result<bool> has_table(SqlConnection& session, const std::string& oid) {
   return !TRY(find_table(session, oid)).empty();

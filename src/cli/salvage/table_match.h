@@ -9,6 +9,11 @@ namespace tideline::cli {
 
 [[nodiscard]] Result<bool> has_table(SqlConnection& session, const std::string& oid);
 
+// The OIDs of the tables that have had a foreign key to `parent` only between the two moments.
+[[nodiscard]] Result<TextRow> passing_referrers(SqlConnection& past, SqlConnection& present,
+                                                const std::string& parent);
+inline constexpr std::string_view kAnyTable = "0";  // Among those, if there were too many to remember.
+
 struct TableMatch {
   // Unless `same_history`, the past may lie in a history that was given up, whose numbers were given anew.
   static Result<TableMatch> read(SqlConnection& past, SqlConnection& present, const std::string& oid,

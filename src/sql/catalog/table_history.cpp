@@ -5,19 +5,22 @@
 namespace tideline::sql {
 
 void fields(auto& io, Is<FormerTree> auto& x) { io(x.serial, x.key_layout); }
+void fields(auto& io, Is<AddedKey> auto& x) { io(x.key, x.child); }
 
 namespace {
 
 constexpr std::size_t kMostFormerTrees = 100;
+constexpr std::size_t kMostAddedKeys = 200;
 
 struct TableHistory {
   std::vector<FormerTree> trees;
   std::map<std::uint16_t, std::uint32_t> conversions;
+  std::vector<AddedKey> added_keys;
 };
 
 void fields(auto& io, Is<TableHistory> auto& x) {
   io(x.trees, x.conversions);
-  io.optional();
+  io.optional(x.added_keys);
 }
 
 TableHistory history_in(const txn::Row& row) {
@@ -53,8 +56,19 @@ void note_conversion(txn::Transaction& transaction, const Table& table, std::uin
   edit_history(transaction, table, [&](TableHistory& history) { ++history.conversions[column_number]; });
 }
 
+void note_foreign_key(txn::Transaction& transaction, const Table& parent, AddedKey added) {
+  edit_history(transaction, parent, [&](TableHistory& history) {
+    std::vector<AddedKey>& keys = history.added_keys;
+    keys.push_back(added);
+    if (keys.size() > kMostAddedKeys) keys.erase(keys.begin())->child = 0;
+  });
+}
+
 void erase_history(txn::Transaction& transaction, const Table& table) {
   if (table.persistence == Persistence::kTemporary) return;
+  if (const auto keys = keys_added_to(transaction, must(transaction.latest_snapshot()), table.oid);
+      !keys.empty())
+    return edit_history(transaction, table, [&](TableHistory& history) { history = {.added_keys = keys}; });
   transaction.leave_out_of_summaries(kTableHistoryTree);
   must(transaction.erase_key(must(transaction.latest_snapshot()), kTableHistoryTree, bytes_of(table.oid)));
 }
@@ -76,6 +90,13 @@ std::uint32_t count_conversions(txn::Transaction& transaction, const txn::Snapsh
   txn::Row row;
   if (!must(transaction.get(snapshot, kTableHistoryTree, bytes_of(table), row))) return 0;
   return history_in(row).conversions[column_number];
+}
+
+std::vector<AddedKey> keys_added_to(txn::Transaction& transaction, const txn::Snapshot& snapshot,
+                                    Oid parent) {
+  txn::Row row;
+  if (!must(transaction.get(snapshot, kTableHistoryTree, bytes_of(parent), row))) return {};
+  return history_in(row).added_keys;
 }
 
 }  // namespace tideline::sql

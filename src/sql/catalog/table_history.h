@@ -14,9 +14,17 @@ struct FormerTree {
   Bytes key_layout;  // As in txn::Successor.
 };
 
+struct AddedKey {
+  Oid key = 0;
+  Oid child = 0;  // Zero stands for any, in this key and in earlier ones that are no longer listed.
+  bool operator==(const AddedKey&) const = default;
+};
+
 // Only a table's latest are kept.
 void note_former_tree(txn::Transaction& transaction, const Table& table, FormerTree tree);
 void note_conversion(txn::Transaction& transaction, const Table& table, std::uint16_t column_number);
+void note_foreign_key(txn::Transaction& transaction, const Table& parent, AddedKey added);
+// Its foreign keys stay listed, since a cascade may have passed through it.
 void erase_history(txn::Transaction& transaction, const Table& table);
 
 // With its table.
@@ -25,5 +33,8 @@ void erase_history(txn::Transaction& transaction, const Table& table);
 // How often a change of type has computed the column's values anew.
 [[nodiscard]] std::uint32_t count_conversions(txn::Transaction& transaction, const txn::Snapshot& snapshot,
                                               Oid table, std::uint16_t column_number);
+// The foreign keys that were ever made to refer to it, oldest first.
+[[nodiscard]] std::vector<AddedKey> keys_added_to(txn::Transaction& transaction,
+                                                  const txn::Snapshot& snapshot, Oid parent);
 
 }  // namespace tideline::sql

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/table_history.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/release_gate.h"
 #include "sql/ddl/table_editor.h"
@@ -248,6 +249,7 @@ void TableEditor::add_foreign_key(const WrittenKey& written) {
   };
   if (!is_new() && !key.not_valid && !std::ranges::all_of(key.columns, is_empty))
     unverified_keys_.emplace(table_.oid, key.oid);
+  note_foreign_key(change_.runtime.transaction, parent, {key.oid, table_.oid});
   table_.foreign_keys.push_back(std::move(key));
 }
 

@@ -203,6 +203,17 @@ Value conversions_of_column(const Call& call) {
                                           static_cast<std::uint16_t>(call.integer(1) - 1)));
 }
 
+// For the same, which must know of keys that came and went. The oid of each is followed by its table's.
+Value added_keys_of_table(const Call& call) {
+  txn::Transaction& transaction = call.environment().session().transaction;
+  ArrayBuilder oids;
+  for (const AddedKey& added : keys_added_to(transaction, must(transaction.snapshot()), call.oid(0))) {
+    oids.add(Value::integer(added.key));
+    oids.add(Value::integer(added.child));
+  }
+  return oids.finish(call.arena());
+}
+
 }  // namespace
 
 void add_catalog_functions(FunctionTable& table) {
@@ -269,6 +280,7 @@ void add_catalog_functions(FunctionTable& table) {
                    {{.name = "option_name", .result = kText, .open = option_parts},
                     {.name = "option_value", .result = kText, .open = option_parts}});
   table.add("tideline_conversions", {kOid, kInt2}, kInt8, conversions_of_column).changing();
+  table.add("tideline_added_keys", {kOid}, array_of(kOid), added_keys_of_table).changing();
   add_publication_functions(table);
   add_transaction_functions(table);
   add_notification_functions(table);
