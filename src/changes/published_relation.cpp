@@ -121,7 +121,8 @@ bool PublishedRelation::passes(sql::Actions action, const Row& row) {
   });
 }
 
-void PublishedRelation::write_tuple(char kind, const Row& row, Bytes& message, std::size_t most_bytes) const {
+void PublishedRelation::write_tuple(char kind, const Row& row, Bytes& message, std::size_t most_bytes) {
+  const sql::Override limit(most_text_bytes, most_bytes);  // Not for filters, which need whole texts.
   put_fields(message, kind, static_cast<std::uint16_t>(columns_.size()));
   const std::array<char, 5> format_and_length{binary_ ? 'b' : 't'};
   const auto write = binary_ ? sql::write_binary : sql::write_text;

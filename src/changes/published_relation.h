@@ -39,7 +39,7 @@ class PublishedRelation final : private sql::Environment {
   // False for an update that keeps the row's identity.
   bool decode_old_row(const sql::RowNote& note);
   bool passes(sql::Actions action, const Row& row);
-  void write_tuple(char kind, const Row& row, Bytes& message, std::size_t most_bytes) const;
+  void write_tuple(char kind, const Row& row, Bytes& message, std::size_t most_bytes);
 
   const sql::TableDescription description_;
   const sql::Table& table_ = description_.table;

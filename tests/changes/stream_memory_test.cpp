@@ -1,5 +1,7 @@
 #include "changes/stream_memory.h"
 
+#include <sys/resource.h>
+
 #include "changes/consumer.h"
 
 namespace tideline::changes_test {
@@ -54,6 +56,32 @@ TEST_F(StreamMemory, AStreamWithoutRoomGivesTheSameRows) {
   const std::vector<std::string> rows = rows_with(account);
   EXPECT_EQ(std::ssize(rows), 3 * kTables);
   EXPECT_TRUE(rows == rows_with({}));
+}
+
+std::size_t peak_bytes() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_maxrss * kKiB;
+}
+
+TEST_F(StreamMemory, AValueWithAHugeTextIsNotWrittenBeforeItsTurn) {
+  given("CREATE TABLE t (amounts numeric[]); CREATE PUBLICATION p FOR ALL TABLES");
+  const Lsn start = node.storage.log->end();
+  given("INSERT INTO t SELECT array_agg(1e100000) FROM generate_series(1, 20)");
+  const Lsn middle = node.storage.log->end();
+  given("INSERT INTO t SELECT array_agg(1e100000) FROM generate_series(1, 8000)");
+  account.pause = [] { throw std::range_error("it waits"); };
+  Consumer consumer(node, {.publications = {"p"}, .restart = start, .confirmed = start, .account = account});
+  std::size_t zeros = 0;
+  for (const Message& message : consumer.read_until(middle))
+    if (message.kind == 'I') zeros += std::ranges::count(message.text(), '0');
+  EXPECT_EQ(zeros, 2'000'000);
+
+  StreamCharge first_in_line(account);
+  first_in_line.await(100 * kMiB);
+  const std::size_t before = peak_bytes();
+  EXPECT_THROW((void)consumer.read_until(node.storage.log->end()), std::range_error);
+  EXPECT_LT(peak_bytes() - before, 200 * kMiB);
 }
 
 }  // namespace

@@ -238,7 +238,7 @@ void write_array_text(TypeId element, Value array, const FormatContext& context,
     out += fmt::format("[{}:{}]=", lower, lower + reader.size() - 1);
   }
   out += '{';
-  while (!reader.done()) {
+  while (!reader.done() && out.size() <= context.most_text_bytes) {
     const Value value = reader.next();
     const std::string item = value.is_null() ? "NULL" : to_text(element, value, context);
     if (value.is_null() || !needs_quotes(item)) {

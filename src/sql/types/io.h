@@ -48,7 +48,8 @@ class FormatContext {
   bool iso_intervals = false;
   bool reads_row_to_compare = false;  // Then a field that its type would round is refused.
   int extra_float_digits = 1;
-  std::int64_t transaction_time = 0;  // See timestamp_of().
+  std::size_t most_text_bytes = SIZE_MAX;  // write_text() may give up once its output is longer.
+  std::int64_t transaction_time = 0;       // See timestamp_of().
 };
 
 // The result may point into the input as well as into `arena`. Both apply the type's modifier as
