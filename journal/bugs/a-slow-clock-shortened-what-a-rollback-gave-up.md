@@ -12,4 +12,4 @@
 
 **Cost.** The shard record has one more field. Until the slow clock has passed that time, its own present is refused too.
 
-**Not fixed.** No stop is recorded in a switchover, a failover or an accepted loss. If the successor's clock is behind, times after the last commit that it kept can show its later commits.
+No stop is recorded in a switchover, a failover or an accepted loss. Those have [a fix of their own](a-successors-clock-showed-later-commits.md).

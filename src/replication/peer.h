@@ -17,8 +17,13 @@ inline constexpr std::size_t kMaxMessageBytes = 64 * kMiB;
 
 // What a version can do. Each end names its own in the handshake, and uses one only if both have it. An end
 // without all of kBase is older than 0.4.0, and is refused.
-enum class Feature : std::uint64_t { kBase = 15, kFreePagesInBrief = 256, kRelease5 = 4096 };
-inline constexpr std::uint64_t kAllFeatures = 15 | 256 | 4096;
+enum class Feature : std::uint64_t {
+  kBase = 15,
+  kFreePagesInBrief = 256,
+  kRelease5 = 4096,
+  kClockInStream = 65536
+};
+inline constexpr std::uint64_t kAllFeatures = 15 | 256 | 4096 | 65536;
 
 // Who this end is. Both ends prove that they know the secret, which is never sent.
 struct PeerIdentity {

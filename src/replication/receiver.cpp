@@ -140,6 +140,7 @@ class Receiver final : public LogReceiver, LogObserver {
   }
 
   Result<> listen() {
+    PrimaryClock clock;
     while (true) {
       const Message message = TRY(stream::receive_unless_silent(*control_, options_.silence_limit));
       if (message.type == stream::Probe::kType) {
@@ -155,10 +156,15 @@ class Receiver final : public LogReceiver, LogObserver {
         intake_->follow(TRY(Route::decode(in.rest())), verified_until);
         continue;
       }
+      if (message.type == stream::Clocks::kType) {
+        const auto clocks = TRY(stream::decode<stream::Clocks>(message));
+        clock.hear(clocks.wall, clocks.steady);
+        continue;
+      }
       const auto tip = TRY(stream::decode<stream::Tip>(message));
       TRY(fault_point("stream.tip"));
       intake_->note(tip);
-      const PrimaryProgress progress{now(), tip.saved, tip.archived, tip.retention_floor};
+      const PrimaryProgress progress{now(), tip.saved, tip.archived, tip.retention_floor, clock};
       {
         const std::lock_guard lock(mutex_);
         primary_ = progress;

@@ -7,6 +7,7 @@
 
 #include "log/log.h"
 #include "replication/peer_server.h"
+#include "replication/primary_clock.h"
 
 namespace tideline {
 
@@ -26,6 +27,7 @@ struct PrimaryProgress {
   Lsn saved;
   Lsn archived;
   Lsn retention_floor;
+  PrimaryClock clock;
 };
 
 struct StandbyReport {

@@ -296,9 +296,15 @@ class Sender final : public LogSender, LogObserver {
   }
 
   void beat(const Subscriber& subscriber, PeerConnection& connection, const std::stop_token& stop) {
+    Instant clocks_due = connection.both_have(Feature::kClockInStream) ? now() : kNever;
     while (true) {
       // Standbys must not go on hearing a primary that has given up, however long it takes to stop.
       if (quorum_.closed()) return connection.shutdown();
+      if (now() >= clocks_due) {
+        if (!stream::send(connection, stream::Clocks{wall_now(), now()}, now() + options_.silence_limit))
+          return;
+        clocks_due = now() + options_.heartbeat;
+      }
       const stream::Tip tip{log_.saved().get(), archived_, retention_floor_, log_.written().get()};
       if (!stream::send(connection, tip, now() + options_.silence_limit)) return;
       const Instant next = now() + options_.heartbeat;

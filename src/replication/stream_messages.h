@@ -3,9 +3,11 @@
 // A stream is one control connection to the primary, and conduits to any nodes' feeds. Conduits carry only
 // log, so heartbeats, acknowledgements and probes never queue behind it.
 //
-//   control: Greeting ->, <- Zone, <- Start, then Route ->, Tip ->, Probe ->, <- Room and <- Ack in any order
-//   conduit: <- Want, then Chunk -> until that range is sent, and again; or <- Subscribe, then Chunk -> for
-//   ever echo:    <- JoinEcho, then Probe -> and the same Probe back; see echo.h
+//   control: Greeting ->, <- Zone, <- Start, then in any order
+//            Route ->, Clocks ->, Tip ->, Probe ->, <- Room and <- Ack
+//   conduit: <- Want, then Chunk -> until that range is sent, and again;
+//            or <- Subscribe, then Chunk -> for ever
+//   echo:    <- JoinEcho, then Probe -> and the same Probe back; see echo.h
 #pragma once
 
 #include <type_traits>
@@ -116,6 +118,13 @@ struct Subscribe {
 
 // Follows the greeting: an array of Incarnation. See Lineage.
 inline constexpr MessageType kLineageType = 14;
+
+// Both of the primary's clocks, read together. See PrimaryClock.
+struct Clocks {
+  static constexpr MessageType kType = 15;
+  WallTime wall;
+  Instant steady;
+};
 
 template <class Body>
 Result<> send(PeerConnection& connection, const Body& body, Instant deadline, ByteView bulk = {}) {

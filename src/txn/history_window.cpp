@@ -38,9 +38,8 @@ Result<ListedCommit> commit_in(const Record& record) {
 
 }  // namespace
 
-void set_last_cut(Database& database, Lsn position, WallTime shown_until) {
-  database.parts().last_cut = position;
-  database.parts().shown_until = shown_until;
+void set_succession(Database& database, Succession succession) {
+  database.parts().succession = std::move(succession);
 }
 
 HistoryWindow::HistoryWindow(Database::Parts& database, Primary& primary)
@@ -48,6 +47,8 @@ HistoryWindow::HistoryWindow(Database::Parts& database, Primary& primary)
       primary_(primary),
       chronicle_(database.cache),
       began_from_(database.cache.applied()) {
+  if (began_at_ < database.succession.shown_until)
+    clock_steps_.push_back({began_at_, database.succession.shown_until});
   if (!is_off()) unlisted_log_ = database.cache.log().retention().hold_all("history window");
   if (!database.options.background_clean_up) return;
   bool has_work = !is_off();
@@ -123,7 +124,7 @@ Result<> HistoryWindow::list_new_commits() {
     if (!follows_predecessor_) TRY(follow_predecessor(open));
     follows_predecessor_ = true;
     TRY(store_clock_steps(open));
-    if (read_to_.load() >= log.start() && open.base >= primary_.cleaning_to.load())
+    if (has_log_from(read_to_) && open.base >= primary_.cleaning_to.load())
       return extend(open, primary_.view(database_.cache));
     TRY(chronicle_.forget(space, open.start, Lsn::max()));
   }
@@ -133,6 +134,22 @@ Result<> HistoryWindow::list_new_commits() {
   read_to_ = whole_from_ = first.start;
   open_ = first;
   return chronicle_.put(space, first);
+}
+
+// A rollback undoes the listing of its last kept commits, whose log the nodes may have deleted since.
+bool HistoryWindow::has_log_from(Lsn from) const {
+  const Lsn start = database_.cache.log().start();
+  return from >= start || (database_.succession.last_cut >= start && !archive_failed_);
+}
+
+Result<> HistoryWindow::each_record(Lsn from, Lsn until, const Succession::Visit& visit) {
+  Log& log = database_.cache.log();
+  if (const Lsn cut = std::min(database_.succession.last_cut, until); from < std::min(cut, log.start())) {
+    const Result<> read = database_.succession.each_archived(std::exchange(from, cut), cut, visit);
+    archive_failed_ = !read;
+    TRY(read);
+  }
+  return for_each_record(log, from, until, visit);
 }
 
 // The task may be held up anywhere. So a step is judged by the least time that can have passed between two
@@ -167,22 +184,23 @@ Result<> HistoryWindow::store_clock_steps(const Stretch& open) {
 // The last primary's clock may have been ahead, and its last commits may have been given up.
 Result<> HistoryWindow::follow_predecessor(const Stretch& open) {
   Log& log = database_.cache.log();
-  const Lsn cut = database_.last_cut;
+  const Lsn cut = database_.succession.last_cut;
+  const WallTime shown_until = database_.succession.shown_until;
   WallTime latest = open.since;
   WallTime last_kept = open.since;
-  if (open.base >= log.start() && open.base < began_from_) {
+  if (has_log_from(open.base) && open.base < began_from_) {
     if (!log.written().wait(began_from_, now() + kWarningInterval, {}))
       return fail(ErrorCode::kUnavailable, "the log is not being written");
-    TRY(for_each_record(log, open.base, began_from_, [&](const Record& record) -> Result<> {
+    TRY(each_record(open.base, began_from_, [&](const Record& record) -> Result<> {
       if (record.kind != RecordKind::kCommit) return {};
       latest = std::max(latest, TRY(CommitPayload::decode(record.payload)).time);
       if (record.end <= cut) last_kept = latest;
       return {};
     }));
   }
-  if (began_at_ + kLeastClockStep < latest)
-    TRY(chronicle_.put_unclear(*primary_.space, open, {began_at_, latest}));
-  const UnclearTimes given_up{last_kept + 1us, std::max(began_at_, database_.shown_until)};
+  if (began_at_ + kLeastClockStep < latest && shown_until < latest)
+    TRY(chronicle_.put_unclear(*primary_.space, open, {std::max(began_at_, shown_until), latest}));
+  const UnclearTimes given_up{last_kept + 1us, std::max(began_at_, shown_until)};
   if (open.base > cut || TRY(chronicle_.is_unclear(given_up.from, cut + 1))) return {};
   return chronicle_.put_unclear(*primary_.space, open, given_up);
 }
@@ -192,7 +210,7 @@ Result<> HistoryWindow::extend(Stretch open, const Snapshot::View& present) {
   if (!log.written().wait(present.position, now() + kRoundInterval, {})) return {};
   std::vector<ListedCommit> commits;
   if (read_to_.load() < present.position) {
-    TRY(for_each_record(log, read_to_, present.position, [&](const Record& record) -> Result<> {
+    TRY(each_record(read_to_, present.position, [&](const Record& record) -> Result<> {
       if (record.kind == RecordKind::kCommit) commits.push_back(TRY(commit_in(record)));
       if (record.kind != RecordKind::kRestorePoint) return {};
       return chronicle_.put_point(*primary_.space, record.payload, record.end);

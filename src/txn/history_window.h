@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "log/record.h"
 #include "log/retention.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
@@ -14,9 +15,17 @@ namespace tideline::txn {
 
 struct Primary;
 
-// Before Database::start_writing(): the last place where the log was cut though clients had seen more of it,
-// as by a rollback. They saw that at least until `shown_until`, by its primary's clock.
-void set_last_cut(Database& database, Lsn position, WallTime shown_until);
+// What a new primary knows of the time before it.
+struct Succession {
+  using Visit = std::function<Result<>(const Record&)>;
+
+  Lsn last_cut;          // Where the log was cut though clients had seen more of it, as by a rollback.
+  WallTime shown_until;  // The last primary's clock may have come so far.
+  std::function<Result<>(Lsn from, Lsn until, const Visit&)> each_archived;
+};
+
+// Before Database::start_writing().
+void set_succession(Database& database, Succession succession);
 
 // It reads the log behind the writers, so a commit does no work for it. Thread-safe.
 class HistoryWindow {
@@ -42,6 +51,8 @@ class HistoryWindow {
   [[nodiscard]] bool is_off() const;
   [[nodiscard]] std::uint64_t affordable_bytes() const;
   Result<> list_new_commits() REQUIRES(mutex_);
+  [[nodiscard]] bool has_log_from(Lsn from) const REQUIRES(mutex_);
+  Result<> each_record(Lsn from, Lsn until, const Succession::Visit& visit) REQUIRES(mutex_);
   void watch_clock() REQUIRES(clock_mutex_);
   Result<> follow_predecessor(const Stretch& open) REQUIRES(mutex_);
   Result<> store_clock_steps(const Stretch& open) REQUIRES(mutex_);
@@ -60,6 +71,7 @@ class HistoryWindow {
   std::optional<Stretch> open_ GUARDED_BY(mutex_);  // As stored. Empty until that is known.
   Lsn whole_from_ GUARDED_BY(mutex_);               // No later stretch follows a gap.
   WallTime short_until_ GUARDED_BY(mutex_);
+  bool archive_failed_ GUARDED_BY(mutex_) = false;
   Retention::Hold unlisted_log_ GUARDED_BY(mutex_);
 
   const WallTime began_at_ = wall_now();

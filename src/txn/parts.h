@@ -62,8 +62,7 @@ struct Database::Parts {
 
   std::unique_ptr<Primary> owned_primary;
   // Set before `primary`. Last, as they run threads.
-  Lsn last_cut;  // For this and the next, see set_last_cut().
-  WallTime shown_until;
+  Succession succession;
   std::unique_ptr<HistoryWindow> history;
   std::unique_ptr<Cleaner> cleaner;
 };

@@ -87,6 +87,54 @@ def test_times_that_the_clock_passed_twice_are_refused_though_no_commit_shows_it
         shard.run("cluster", "stop", "n1")
 
 
+def test_the_last_commits_that_a_rollback_kept_can_be_read(new_shard):
+    shard = new_shard().up(settings=["history_window=1h", "redo_time=1s", STEADY])
+    eventually("the window opens", lambda: shard.status()["history"])
+    shard.sql("CREATE TABLE payments (id int); CREATE TABLE bulk (note text)")
+    shard.run("backup", "create")
+    with connect(shard.conninfo(), autocommit=True) as session:
+        session.execute("INSERT INTO payments VALUES (1)")
+        [(target,)] = session.execute("SELECT pg_current_wal_lsn()::text")
+    shard.sql("INSERT INTO bulk SELECT repeat(md5(n::text), 30) FROM generate_series(1, 20000) n")
+
+    def is_deleted():
+        shard.sql("INSERT INTO bulk SELECT repeat(md5(n::text), 30) FROM generate_series(1, 200) n")
+        return all(int(file.stem, 16) > position(target) for file in shard.dir.glob("n?/log/*.log"))
+
+    eventually("the nodes have deleted the target's log", is_deleted)
+    shard.await_archive()
+    shard.run("rollback", "--to-lsn", target, "--yes")
+    shard.sql("INSERT INTO payments VALUES (2)")
+    assert paid_at(shard, target) == [1]
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_times_that_a_successors_clock_passes_again_are_refused(new_shard, crashes):
+    shard = with_window(new_shard, standbys=2)
+    with contextlib.ExitStack() as stack:
+        machines = []
+        for name in ("n2", "n3"):
+            shard.run("cluster", "stop", name)
+            machine = Disk(shard.dir / name, str(shard.dir / "repo"), SHIM)
+            machines.append(stack.enter_context(contextlib.closing(machine)))
+            machine["clock_seconds"] = -600
+            shard.run("cluster", "start", name, env=machine.environment)
+            shard.await_state(name, "standby")
+        moment = pay(shard, 1)
+        if crashes:
+            shard.kill("n1")
+        else:
+            shard.run("switchover", "--to", "n3")
+        shard.primary(other_than="n1")
+        pay(shard, 2)
+        for machine in machines:
+            machine["clock_seconds"] = 0
+        with pytest.raises(psycopg.errors.InvalidParameterValue, match="twice"):
+            paid_at(shard, moment)
+        assert paid_at(shard, pay(shard, 3)) == [1, 2, 3]
+        shard.kill("n2", "n3")
+
+
 def test_log_finds_the_commits_of_a_tables_partitions(lone_node):
     lone_node.sql("""CREATE TABLE notes (body text); CREATE SCHEMA old;
         CREATE TABLE payments (id int PRIMARY KEY) PARTITION BY LIST (id);

@@ -3,6 +3,8 @@
 #include "base/memory.h"
 #include "base/scram.h"
 #include "log/data_folder.h"
+#include "log/each_record.h"
+#include "node/common/time_limit.h"
 #include "node/config/repo_settings.h"
 #include "node/config/settings.h"
 #include "repair/damaged_pages.h"
@@ -16,6 +18,14 @@ namespace {
 
 // By then every client that waited for a frame has given up, so only opening the cache anew can help.
 constexpr int kTimeoutsInDeadlock = 5;
+
+Result<> each_archived(const changes::OpenArchive& open_archive, const History& history, Lsn from, Lsn until,
+                       const txn::Succession::Visit& visit) {
+  constexpr Duration kPatience = 10s;  // Reads of the past wait meanwhile.
+  if (!open_archive) return fail(ErrorCode::kNotFound, "the shard has no repository");
+  const TimeLimit limit(kPatience, {});
+  return for_each_record(*open_archive(history, limit.token(), 1), from, until, visit);
+}
 
 }  // namespace
 
@@ -134,7 +144,7 @@ std::unique_ptr<repo::BackupRunner> Instance::backups_into(
   return repo::BackupRunner::create(second, std::move(source), backup_options(config_));
 }
 
-Result<> Instance::promote(LogSender& sender, const ShardRecord& record) {
+Result<> Instance::promote(LogSender& sender, const ShardRecord& record, const PrimaryClock& predecessor) {
   sender_ = &sender;
   replayer_.reset();
   cache_->start_writing();
@@ -143,7 +153,10 @@ Result<> Instance::promote(LogSender& sender, const ShardRecord& record) {
   const auto cut = std::ranges::find_if(history.entries(), [&](const History::Entry& entry) {
     return entry.timeline.number >= std::max(record.last_loss(), record.last_rollback());
   });
-  if (cut != history.entries().end()) txn::set_last_cut(database_, cut->start, record.clock_at_stop);
+  txn::set_succession(database_,
+                      {.last_cut = cut != history.entries().end() ? cut->start : Lsn(),
+                       .shown_until = std::max(record.clock_at_stop, predecessor.shows()),
+                       .each_archived = std::bind_front(each_archived, links_.slots.open_archive, history)});
   TRY(database_.start_writing());
   TRY(fault_point("promotion.before_bootstrap"));
   TRY(open_sql());

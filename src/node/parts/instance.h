@@ -12,6 +12,7 @@
 #include "node/parts/storage.h"
 #include "pgwire/server.h"
 #include "redo/replayer.h"
+#include "replication/primary_clock.h"
 #include "replication/sender.h"
 #include "repo/backup/backup.h"
 #include "shard/record.h"
@@ -57,7 +58,8 @@ class Instance {
                     repo::BackupSource source);
 
   // Requires that replay has reached the log's end. `sender` must outlive this.
-  [[nodiscard]] Result<> promote(LogSender& sender, const ShardRecord& record);
+  [[nodiscard]] Result<> promote(LogSender& sender, const ShardRecord& record,
+                                 const PrimaryClock& predecessor);
   // After that, and after all else that a new primary does to its data.
   void let_sessions_write() { sessions_may_write_ = true; }
   [[nodiscard]] bool promoted() const { return sender_.load() != nullptr; }

@@ -191,6 +191,16 @@ void Standing::set_activity(Activity activity) {
   set_activity_locked(activity);
 }
 
+void Standing::set_primary_clock(const PrimaryClock& clock) {
+  const MutexLock lock(clock_mutex_);
+  primary_clock_ = clock;
+}
+
+PrimaryClock Standing::primary_clock() const {
+  const MutexLock lock(clock_mutex_);
+  return primary_clock_;
+}
+
 Vitals Standing::set_vitals(const Vitals& vitals) {
   const std::scoped_lock lock(mutex_);
   return std::exchange(vitals_, vitals);

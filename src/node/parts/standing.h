@@ -12,6 +12,7 @@
 #include <stop_token>
 
 #include "node/parts/status.h"
+#include "replication/primary_clock.h"
 #include "runtime/promise.h"
 #include "runtime/sync.h"
 #include "runtime/watermark.h"
@@ -105,6 +106,9 @@ class Standing {
   void set_following(const Watermark& flushed, Lsn primary_log_end, Inheritance offered = {});
   // Whatever would notice the primary's silence may itself be stuck on the disk.
   void hears_primary_until(Instant until) { hears_until_ = until; }
+  // Of the last primary that this node followed.
+  void set_primary_clock(const PrimaryClock& clock);
+  [[nodiscard]] PrimaryClock primary_clock() const;
   void set_activity(Activity activity);
   // Gives those before.
   Vitals set_vitals(const Vitals& vitals);
@@ -153,6 +157,9 @@ class Standing {
   const std::string name_;
   const Incarnation incarnation_{random_id() | 1};
   const std::function<void(NodeReport&)> describe_log_;
+
+  mutable Mutex clock_mutex_;  // So that the stream never waits for a promise.
+  PrimaryClock primary_clock_ GUARDED_BY(clock_mutex_);
 
   std::stop_source stopping_;
   std::atomic<bool> starved_ = false;

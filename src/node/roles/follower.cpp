@@ -510,6 +510,7 @@ class Follower {
                          .on_progress =
                              [this](const PrimaryProgress& primary) {
                                standing_.hears_primary_until(primary.last_heard + config_.failover_timeout);
+                               standing_.set_primary_clock(primary.clock);
                                heard_saved_ = primary.saved;
                                storage_.keep_for_shard(primary.retention_floor);
                                storage_.set_archived(primary.archived,

@@ -112,7 +112,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   std::optional<OnStop<std::function<void()>>> interrupt;
   interrupt.emplace(turn_.stop, [&instance] { instance.interrupt(); });
   instance.database().set_standby_horizon(Lsn());
-  Result<> promoted = instance.promote(*sender_, *links_.records.known());
+  Result<> promoted = instance.promote(*sender_, *links_.records.known(), standing_.primary_clock());
   if (promoted)
     promoted = leave_lost_numbers_behind(storage_, instance.database(), victory_.claim, turn_.stop);
   interrupt.reset();
