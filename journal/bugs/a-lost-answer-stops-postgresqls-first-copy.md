@@ -8,6 +8,6 @@
 The subscriber had not committed the table's new state by then, so it went back to streaming from the slot.
 
 **Not fixed.** Any publisher can lose that answer. Answering before the drop is saved would let a slot return whose drop was confirmed, and would not help where the network loses the answer.
-Keeping a dropped slot in secret would hold log for nobody. `test_a_first_copy_ends_though_its_last_answer_is_lost` shows the bug, with no failover.
+Keeping a dropped slot in secret would hold log for nobody. `test_a_first_copy_ends_though_its_last_answer_is_lost` shows the bug, with no failover, and also between two servers of PostgreSQL 18.
 
 **The test that found it** now waits until the table is ready before it kills the primary. It used to wait only for the table's first rows.

@@ -1,6 +1,6 @@
 # Salvage missed a foreign key that came and went
 
-- **Found by** the check of the fixes to subscriptions, slots and salvage.
+- **Found by** reading the fix for younger foreign keys.
 - **How it showed.** A key was added, a deletion cascaded by it, and it was dropped. The command put back only the parent's rows, and exited 0.
 - **Cause.** It saw only the foreign keys of its two moments.
 - **Fix.** A table's history lists the keys that were added to it. One that is in neither moment is a doubt, which names the old tables that it may have reached.

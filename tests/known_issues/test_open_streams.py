@@ -1,20 +1,16 @@
-"""Open bugs of slots, subscriptions and salvage."""
+"""Open bugs of slots and publications."""
 
+import itertools
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 from consumers import OPTIONS, read_transaction, replication
-from harness import sql
+from harness import connect, eventually, running_release
 from known_issues import known_issue, shows_the_bug
-from postgres import running_postgres
 
-from tests.cluster import test_subscription_set_ups
-from tests.cluster.test_restored_publishers import FILLER, make_primary_of_same_timeline
-from tests.cluster.test_salvage_doubts import start
-from tests.cluster.test_salvage_migrations import CARDS, salvage_after
 from tests.cluster.test_slots import PUBLISHED, create_slot, first_transaction, pay
-from tests.cluster.test_subscription_set_ups import PLAIN, outcome, subscribe
-
-source = test_subscription_set_ups.source
 
 
 @known_issue("the protocol has no answer to a confirmation, so a crash may lose one")
@@ -36,12 +32,44 @@ def test_a_confirmed_commit_does_not_come_again(lone_node):
         assert ids == [2]
 
 
-@known_issue("salvage sees only the foreign keys of its two moments")
-def test_salvage_finds_the_cascade_of_a_key_that_came_and_went(new_shard):
-    shard = start(new_shard)
-    steps = """ALTER TABLE cards ADD CONSTRAINT brief FOREIGN KEY (account) REFERENCES t ON DELETE CASCADE;
-        DELETE FROM t; ALTER TABLE cards DROP CONSTRAINT brief"""
-    reasons = salvage_after(shard, CARDS, steps)
-    cards = shard.sql("SELECT count(*) FROM cards")
+@known_issue("the pulses of 0.5.0 name no slots, and a restore reads no log past its target")
+def test_a_restore_keeps_a_younger_slot_of_the_last_release_as_lost(new_shard):
+    with running_release("0.5.0"):
+        old = new_shard().up(standbys=0)
+        old.sql(PUBLISHED)
+        old.run("backup", "create")
+        old.run("restore-point", "good")
+        create_slot(old)
+        old.await_archive()
+    restored = new_shard("restored").up("--from-repo", old.dir / "repo", "--to-name", "good", standbys=0)
+    slots = restored.sql("SELECT slot_name, invalidation_reason FROM pg_replication_slots")
     with shows_the_bug():
-        assert reasons or cards == [(2,)]
+        assert slots == [("s", "history_changed")]
+
+
+@known_issue("tables are locked one by one, and writers in both orders keep one of them busy")
+def test_an_owner_publishes_several_busy_tables(lone_node):
+    [(database,)] = lone_node.sql("SELECT current_database()")
+    lone_node.sql(f"CREATE USER books PASSWORD 'dummy'; GRANT CREATE ON DATABASE {database} TO books")
+    for table in "abc":
+        lone_node.sql(f"CREATE TABLE {table} (id int); ALTER TABLE {table} OWNER TO books")
+    conninfo, done, refusal = lone_node.conninfo(), threading.Event(), None
+
+    def write(order):
+        steps = "".join(f"INSERT INTO {table} VALUES (1); SELECT pg_sleep(0.01);" for table in order)
+        with connect(conninfo, autocommit=True) as session:
+            while not done.is_set():
+                session.execute(steps)
+
+    with ThreadPoolExecutor(6) as writers:
+        writers.map(write, itertools.permutations("abc"))
+        try:
+            eventually("they write", lambda: lone_node.sql("SELECT FROM a OFFSET 30"))
+            with connect(conninfo, user="books", password="dummy") as owner:
+                owner.execute("CREATE PUBLICATION feed FOR TABLE a, b, c")
+        except psycopg.errors.LockNotAvailable as error:
+            refusal = error
+        finally:
+            done.set()
+    with shows_the_bug():
+        assert not refusal
