@@ -69,6 +69,28 @@ def test_a_foreign_key_that_came_and_went_is_a_doubt(new_shard):
     assert not salvage_after(shard, CARDS, f"{WALLETS}; DELETE FROM t; DROP TABLE wallets")
 
 
+def test_further_effects_of_a_cleared_link_are_doubts(new_shard):
+    shard = start(new_shard)
+    shard.sql("CREATE FUNCTION spare() RETURNS int LANGUAGE sql AS 'SELECT 2'")
+    schema = f"""{PAYMENTS}; INSERT INTO t VALUES (2, 0);
+        CREATE TABLE wallets (id int PRIMARY KEY, account int UNIQUE REFERENCES t ON DELETE {{}});
+        CREATE TABLE cards (id int PRIMARY KEY, account int REFERENCES wallets (account) {{}});
+        INSERT INTO wallets VALUES (1, 1)"""
+    mistake = "DELETE FROM t WHERE id = 1"
+    assert "by ON UPDATE" in salvage_after(shard, schema.format("SET NULL", "ON UPDATE CASCADE"), mistake)
+    assert "varies" in salvage_after(shard, schema.format("SET DEFAULT DEFAULT spare()", ""), mistake)
+    assert not salvage_after(shard, schema.format("SET DEFAULT DEFAULT 2", ""), mistake)
+
+
+def test_a_sequence_that_began_again_is_moved_past_the_lost_rows(new_shard):
+    shard = start(new_shard)
+    for kind, following in (("serial", 4), ("int GENERATED ALWAYS AS IDENTITY (INCREMENT -1)", -4)):
+        table = f"CREATE TABLE t (id {kind} PRIMARY KEY, amount int)"
+        for mistake in ("TRUNCATE t RESTART IDENTITY", f"DROP TABLE t; {table}", "TRUNCATE t"):
+            assert not salvage_after(shard, f"{table}; INSERT INTO t (amount) VALUES (1), (2), (3)", mistake)
+            assert shard.sql("INSERT INTO t DEFAULT VALUES RETURNING id") == [(following,)]
+
+
 def test_renamed_labels_are_noticed_inside_other_types(new_shard):
     shard = start(new_shard)
     shard.sql("""CREATE TYPE state AS ENUM ('paid', 'sent'); CREATE TYPE step AS (state state, day int);

@@ -143,7 +143,7 @@ class LostRows {
       TRY(suspect_changed_keys(place));
       TRY(note_passing_keys(place));
       for (const std::string& name : unfollowed_[&place]) {
-        if (place.lost.rows + place.back.rows == 0) break;
+        if (place.lost.rows + place.back.rows + place.unlinked.rows == 0) break;
         found_.doubts.insert(
             name +
             " may have lost rows or links too, by a foreign key that is on new columns, or came and went.");
@@ -208,7 +208,7 @@ class LostRows {
   }
 
   Result<> note_passing_keys(const FoundRows& parent) {
-    if (parent.lost.rows + parent.back.rows == 0) return {};
+    if (parent.lost.rows + parent.back.rows + parent.unlinked.rows == 0) return {};
     std::set<std::string> family = parent.table.then.family;
     family.insert(parent.table.target().family.begin(), parent.table.target().family.end());
     for (const std::string& member : family) {

@@ -31,6 +31,13 @@ std::string insertion(const FoundRows& found) {
                      comma_list(into), comma_list(from), found.lost.stored_in);
 }
 
+// A number, NULL or a literal, perhaps with a cast.
+bool is_constant(std::string_view expression) {
+  const std::string_view value = expression.substr(0, expression.rfind("::"));
+  return value == "NULL" || value.find_first_not_of("-.0123456789") == std::string_view::npos ||
+         (value.starts_with('\'') && value.find('\'', 1) == value.size() - 1);
+}
+
 class PutBack {
  public:
   PutBack(SqlConnection& present, const Findings& findings, Salvage& salvage)
@@ -84,6 +91,7 @@ class PutBack {
   // One statement fills them all. Foreign keys are checked at its end, so they may form a ring.
   Result<> list_lost(const std::vector<const FoundRows*>& together) {
     TextRow earlier;
+    std::string numbering;
     for (const FoundRows* found : together) {
       SalvagedTable lost = found->lost;
       const TableMatch& table = found->table;
@@ -93,15 +101,38 @@ class PutBack {
                                   comma_list(table.then.key, "s."), comma_list(key, "t."))));
       }
       for (const ForeignKey& key : table.then.links) TRY(check_parents(*found, key));
+      numbering += TRY(sequences_moved_past(*found));
       if (found != together.back()) {
         earlier.push_back(fmt::format("step{} AS ({})", earlier.size() + 1, insertion(*found)));
       } else {
-        lost.put_back =
-            (earlier.empty() ? "" : "WITH " + comma_list(earlier) + ' ') + insertion(*found) + ';';
+        lost.put_back = (earlier.empty() ? "" : "WITH " + comma_list(earlier) + ' ') + insertion(*found) +
+                        ';' + numbering;
       }
       salvage_.tables.push_back(std::move(lost));
     }
     return {};
+  }
+
+  // RESTART IDENTITY, or making the table again, has its sequences give the lost rows' numbers anew.
+  Result<std::string> sequences_moved_past(const FoundRows& found) {
+    const TableMatch& table = found.table;
+    std::string statements;
+    if (table.files_gone() == 0) return statements;
+    for (const auto& [old_name, name] : table.names) {
+      const TableShape::Column& column = *table.target().find(&TableShape::Column::name, name);
+      if (column.sequence.empty() || !column.is_integer() || table.converted.contains(old_name)) continue;
+      const std::string last = fmt::format("{}({})", column.counts_down ? "min" : "max", old_name);
+      const std::string if_ahead =
+          fmt::format("{} HAVING {} {} (SELECT last_value FROM {})", found.lost.stored_in, last,
+                      column.counts_down ? "<=" : ">=", column.sequence);
+      const std::string unless_given =
+          fmt::format(" AND {} NOT IN (SELECT last_value FROM {} WHERE is_called)", last, column.sequence);
+      if (table.now && TRY(present_.run(fmt::format("SELECT 1 FROM {}{}", if_ahead, unless_given))).empty())
+        continue;
+      statements +=
+          fmt::format(" SELECT setval({}, {}) FROM {};", sql_literal(column.sequence), last, if_ahead);
+    }
+    return statements;
   }
 
   // A lost row may also refer to a deleted one that the search did not cover.
@@ -154,10 +185,28 @@ class PutBack {
                                       comma_list(assignments), links_that_hold(found, link, cleared)));
       }
       TRY(check_other_clearing(found, link, cleared));
+      doubt_effects(found, table.then, *link.key);
+      if (const ForeignKey* today = key_today(table, *link.key)) doubt_effects(found, table.target(), *today);
     }
     salvage_.tables.push_back(found.unlinked);
     salvage_.tables.back().put_back = fmt::format("{}", fmt::join(updates, " "));
     return {};
+  }
+
+  // What else clearing a link may have done.
+  void doubt_effects(const FoundRows& found, const TableShape& table, const ForeignKey& key) {
+    for (const auto& [column, value] : key.cleared) {
+      if (!is_constant(value)) {
+        salvage_.doubts.insert(fmt::format("The default of {} varies, so the statement may miss rows of {}.",
+                                           column, found.unlinked.stored_in));
+      }
+      for (const ForeignKey& referrer : table.referrers) {
+        if (!referrer.follows_updates || std::ranges::count(referrer.referred, column) == 0) continue;
+        salvage_.doubts.insert(
+            fmt::format("Rows that referred to {} of {} may have lost their links too, by ON UPDATE.", column,
+                        table.name));
+      }
+    }
   }
 
   // An UPDATE, or a key that was changed since, may have cleared links as part of the mistake, or rightly.

@@ -15,10 +15,6 @@ Result<TextRow> find_table(SqlConnection& session, const std::string& oid) {
   return found.empty() ? TextRow() : found[0];
 }
 
-bool is_integer(const Column& column) {
-  return column.type == "smallint" || column.type == "integer" || column.type == "bigint";
-}
-
 bool was_converted(const Column& old, const Column& column) {
   return std::ranges::any_of(old.conversions, [&](const auto& then) {
     return column.conversions.contains(then.first) && column.conversions.at(then.first) != then.second;
@@ -49,7 +45,7 @@ void match_columns(TableMatch& match, bool by_number) {
     if (!same_type && !keeps_values) {
       differ(*column,
              fmt::format("was {} and is {}, so its values may have been converted", old.type, column->type));
-      if (!is_integer(old) || !is_integer(*column)) match.converted.insert(old.name);
+      if (!old.is_integer() || !column->is_integer()) match.converted.insert(old.name);
     } else if (column->type_oid == old.type_oid && !std::ranges::includes(column->labels, old.labels)) {
       differ(*column, "has a type whose labels were renamed");
       match.converted.insert(old.name);

@@ -32,21 +32,32 @@ Result<> read_inside_of(SqlConnection& session, const std::string& type, TableSh
   return {};
 }
 
+Result<bool> counts_down(SqlConnection& session, const std::string& sequence) {
+  const std::string query =
+      fmt::format("SELECT 1 FROM pg_sequence WHERE seqincrement < 0 AND seqrelid = to_regclass({})",
+                  sql_literal(sequence));
+  return !TRY(session.run(query)).empty();
+}
+
 Result<std::vector<TableShape::Column>> read_columns(SqlConnection& session, const std::string& oid) {
   std::vector<TableShape::Column> columns;
   const TextRows rows = TRY(session.run(fmt::format(
       R"(SELECT quote_ident(attname), attnum, format_type(atttypid, atttypmod), atttypid, atttypmod, {},
-           attgenerated, (attnotnull OR typnotnull) AND attidentity = ''
+           attgenerated, (attnotnull OR typnotnull) AND attidentity = '',
+           pg_get_serial_sequence(attrelid::regclass::text, attname)
          FROM pg_attribute a JOIN pg_type y ON y.oid = atttypid
          WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped ORDER BY attnum)",
       kDefault, oid)));
   for (const TextRow& row : rows) {
+    const bool descends = !row[8].empty() && TRY(counts_down(session, row[8]));
     columns.push_back({.name = row[0],
                        .number = row[1],
                        .type = row[2],
                        .type_oid = row[3],
                        .modifier = row[4],
                        .default_value = row[5],
+                       .sequence = row[8],
+                       .counts_down = descends,
                        .generated = !row[6].empty(),
                        .needs_value = row[7] == "t" && row[5] == "NULL"});
     TRY(read_inside_of(session, row[3], columns.back()));
@@ -75,7 +86,7 @@ Result<std::vector<TableShape::ForeignKey>> read_foreign_keys(SqlConnection& ses
   const TextRows parts = TRY(session.run(fmt::format(
       R"(SELECT place, conrelid, confrelid, quote_ident(a.attname), quote_ident(referred.attname),
            CASE WHEN confdelsetcols IS NULL OR a.attnum = ANY (confdelsetcols)
-             THEN CASE confdeltype WHEN 'n' THEN 'NULL' WHEN 'd' THEN {} END END
+             THEN CASE confdeltype WHEN 'n' THEN 'NULL' WHEN 'd' THEN {} END END, confupdtype NOT IN ('a', 'r')
          FROM pg_constraint c CROSS JOIN generate_series(1, 32) AS place
          JOIN pg_attribute a ON a.attrelid = conrelid AND a.attnum = conkey[place]
          JOIN pg_type y ON y.oid = a.atttypid
@@ -85,7 +96,8 @@ Result<std::vector<TableShape::ForeignKey>> read_foreign_keys(SqlConnection& ses
       kDefault, end, comma_list(tables))));
   std::vector<TableShape::ForeignKey> keys;
   for (const TextRow& part : parts) {
-    if (part[0] == "1") keys.push_back({.table = part[1], .parent = part[2]});
+    if (part[0] == "1")
+      keys.push_back({.table = part[1], .parent = part[2], .follows_updates = part[6] == "t"});
     keys.back().columns.push_back(part[3]);
     keys.back().referred.push_back(part[4]);
     if (!part[5].empty()) keys.back().cleared[part[3]] = part[5];

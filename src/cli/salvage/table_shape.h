@@ -19,8 +19,14 @@ struct TableShape {
     std::set<std::string> labels;                      // Of every enum inside its type, each with its OID.
     std::set<std::string> fields;                      // Of every composite type inside it.
     std::map<std::string, std::uint64_t> conversions;  // So far, by the OID of each table of the family.
+    std::string sequence;                              // The one that it owns, if any.
+    bool counts_down = false;
     bool generated = false;
     bool needs_value = false;  // An INSERT cannot leave it out.
+
+    [[nodiscard]] bool is_integer() const {
+      return type == "smallint" || type == "integer" || type == "bigint";
+    }
     bool operator==(const Column&) const = default;
   };
   struct ForeignKey {
@@ -30,6 +36,7 @@ struct TableShape {
     TextRow referred;
     // What deleting the referred row leaves in columns. If none, that deletes this row too, or is refused.
     std::map<std::string, std::string> cleared;
+    bool follows_updates = false;  // Those of the referred columns change this row.
     bool operator==(const ForeignKey&) const = default;
   };
 
