@@ -64,7 +64,7 @@ def test_an_owner_publishes_several_busy_tables(lone_node):
     with ThreadPoolExecutor(6) as writers:
         writers.map(write, itertools.permutations("abc"))
         try:
-            eventually("they write", lambda: lone_node.sql("SELECT FROM a OFFSET 30"))
+            eventually("they write", lambda: lone_node.sql("SELECT 1 FROM a OFFSET 30"))
             with connect(conninfo, user="books", password="dummy") as owner:
                 owner.execute("CREATE PUBLICATION feed FOR TABLE a, b, c")
         except psycopg.errors.LockNotAvailable as error:
