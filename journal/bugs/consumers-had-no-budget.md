@@ -19,5 +19,5 @@ Sending from a temporary file would free the turn sooner, but makes the stream d
 **Cost.** A consumer that stops reading within a large row keeps its share until `wal_sender_timeout` ends it. Once such consumers hold the whole share and the first place in line, others wait at rows of over 120 KiB.
 The estimate is checked between columns, so for a moment each consumer can still hold one column's text beyond it.
 
-**Later.** An array's text was still written whole before the stream asked for room: 800 MB for 8,000 huge numerics. Writing now gives up once it passes the room that the stream has, and that is doubled for the next try.
+**Later.** An array's text was still written whole before the stream asked for room: 800 MB for 80,000 numerics of a large scale. Writing now gives up once it passes the room that the stream has, and that is doubled for the next try.
 `StreamMemory.AValueWithAHugeTextIsNotWrittenBeforeItsTurn` shows it.

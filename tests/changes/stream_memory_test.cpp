@@ -67,9 +67,9 @@ std::size_t peak_bytes() {
 TEST_F(StreamMemory, AValueWithAHugeTextIsNotWrittenBeforeItsTurn) {
   given("CREATE TABLE t (amounts numeric[]); CREATE PUBLICATION p FOR ALL TABLES");
   const Lsn start = node.storage.log->end();
-  given("INSERT INTO t SELECT array_agg(1e100000) FROM generate_series(1, 20)");
+  given("INSERT INTO t SELECT array_agg(1e-10000) FROM generate_series(1, 200)");
   const Lsn middle = node.storage.log->end();
-  given("INSERT INTO t SELECT array_agg(1e100000) FROM generate_series(1, 8000)");
+  given("INSERT INTO t SELECT array_agg(1e-10000) FROM generate_series(1, 80000)");
   account.pause = [] { throw std::range_error("it waits"); };
   Consumer consumer(node, {.publications = {"p"}, .restart = start, .confirmed = start, .account = account});
   std::size_t zeros = 0;
