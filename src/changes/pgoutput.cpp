@@ -128,7 +128,11 @@ void Pgoutput::send(NoteStream& notes, const Record& commit, const CommitPayload
   bool has_begun = false;
   for (; const std::optional<NoteStream::Note> note = notes.next(); drop_message()) {
     if (options_.only_own && note->head == bytes_of(kOriginNote)) return;
-    if (!may_be_wanted(note->head) || !write_in_turn(notes, *note)) continue;
+    if (!may_be_wanted(note->head) || !write_in_turn(notes, *note)) {
+      drop_message();
+      options_.on_left_out();
+      continue;
+    }
     if (note->head[0] == sql::kLoneMessageNote) {
       sink(commit.end, message_);
       continue;

@@ -49,7 +49,8 @@ class StreamSender {
                   .only_own = command.only_own,
                   .restart = lease.slot().restart,
                   .confirmed = sent_,
-                  .account = with_pause(std::move(account))}) {
+                  .account = with_pause(std::move(account)),
+                  .on_left_out = [this] { attend(); }}) {
     client_.copy_both_listen(std::bind_front(&StreamSender::hear_while_blocked, this));
   }
   StreamSender(const StreamSender&) = delete;

@@ -16,6 +16,7 @@ using sql::SqlError;
 constexpr Duration kLookGap = 20ms;
 constexpr Duration kIdleStoreGap = 200ms;
 constexpr Duration kReportGap = 1s;
+constexpr Duration kBusyReportGap = 200ms;  // The publisher's question may be queued behind slow rows.
 // Rows of so many messages are fetched from the disk together.
 constexpr std::size_t kBatchMessages = 128;
 constexpr std::size_t kBatchBytes = kMiB;
@@ -52,6 +53,7 @@ class StreamReceiver {
         received_ = std::max(received_, position_);
         sent_at_ = message.sent_at;
         std::visit([this](const auto& content) { this->take(content); }, message.content);
+        if (open_commit_ && now() >= confirmed_at_ + kBusyReportGap) confirm();
       }
       if (!batch_.empty()) heard_at_ = now();
       if (owes_reply_ || now() >= looked_at_ + kLookGap) look_around();
