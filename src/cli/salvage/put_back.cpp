@@ -31,11 +31,16 @@ std::string insertion(const FoundRows& found) {
                      comma_list(into), comma_list(from), found.lost.stored_in);
 }
 
-// A number, NULL or a literal, perhaps with a cast.
+// A literal, perhaps with a cast.
 bool is_constant(std::string_view expression) {
-  const std::string_view value = expression.substr(0, expression.rfind("::"));
-  return value == "NULL" || value.find_first_not_of("-.0123456789") == std::string_view::npos ||
-         (value.starts_with('\'') && value.find('\'', 1) == value.size() - 1);
+  std::string unquoted;
+  for (bool in_quotes = false; const char letter : expression) {
+    if (letter == '\'') in_quotes = !in_quotes;
+    if (letter != '\'' && !in_quotes) unquoted += letter;
+  }
+  const std::string value = unquoted.substr(0, unquoted.rfind("::"));
+  return value == "NULL" || value == "true" || value == "false" ||
+         value.find_first_not_of(".0123456789") == std::string::npos;
 }
 
 class PutBack {
