@@ -7,7 +7,13 @@ from pathlib import Path
 
 import pytest
 from harness import eventually, sql
-from unarchived_writes import TABLE, crash, repository_away, write_without_n3_and_crash
+from unarchived_writes import (
+    TABLE,
+    crash,
+    notices_damage_without_its_marks,
+    repository_away,
+    write_without_n3_and_crash,
+)
 
 PAY = "INSERT INTO payments (memo) VALUES ('the last payment') RETURNING id"
 PAID = "SELECT id FROM payments"
@@ -50,7 +56,7 @@ def test_a_single_node_notices_damage_to_its_last_flush(lone_node, run_dir):
     lone_node.sql(TABLE)
     pay_and_lose_power(lone_node, run_dir)
     damage_payment(lone_node.dir / "n1")
-    assert not leads_after_a_start(lone_node, "damaged")
+    assert notices_damage_without_its_marks(lone_node)
 
 
 def test_a_single_node_notices_an_older_folder_after_a_reboot(marks, lone_node, run_dir):

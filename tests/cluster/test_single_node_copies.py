@@ -6,6 +6,7 @@ import signal
 
 import pytest
 from harness import eventually, sql
+from unarchived_writes import notices_damage_without_its_marks
 
 PAID = "SELECT id FROM payments"
 
@@ -82,7 +83,7 @@ def test_damage_before_the_last_flush_is_noticed_after_a_reboot(lone_node, run_d
     damage_payment(lone_node)
     for file in run_dir.iterdir():
         file.unlink()
-    assert not start_and_await_decision(lone_node, "damaged")
+    assert notices_damage_without_its_marks(lone_node)
 
 
 def damage_payment(lone_node):

@@ -1,8 +1,10 @@
 """Crashes that leave a saved write on the nodes alone."""
 
 import contextlib
+import re
+from pathlib import Path
 
-from harness import sql
+from harness import eventually, sql
 
 TABLE = "CREATE TABLE payments (id bigserial PRIMARY KEY, memo text)"
 
@@ -32,3 +34,17 @@ def write_without_n3_and_crash(shard, statement):
         answer = sql(conninfo, statement)
         crash(shard, "n2", "n1")
     return answer
+
+
+def notices_damage_without_its_marks(lone_node):
+    """Damage that only replay finds comes after the wait for the marks, which an operator's word ends."""
+
+    def has_decided():
+        reason = lone_node.reason("n1")
+        if advice := re.search("`touch (.*?)`", reason):
+            Path(advice[1]).touch()
+        return "damaged" in reason or lone_node.status()["primary"]
+
+    lone_node.run("cluster", "start", "n1")
+    eventually("a decision", has_decided)
+    return not lone_node.status()["primary"]
