@@ -154,6 +154,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Checks of 0.6.0](checks-0.6.0.md) | The scripts of the known bugs, and the tests that failed on the way |
 | The promises of [the core](promises-of-the-core.md), [SQL](promises-of-sql.md) and [backups](promises-of-backups.md) | Where the manual promised too little or contradicted itself, and each outcome |
 | Faults admitted [in fixes](admitted-in-fixes.md) and [in the journal](admitted-in-the-journal.md) | What became of each |
+| [The changelog's mending steps](mending-steps.md) | What they did to data that 0.5.0 had spoiled |
 | [Loosened checks](loosened-checks.md) | A verdict on each, and the defences that still have no test |
 | [The soak](soak.md) | A node's memory over a long run |
 | [The checks of 0.5.0](checks-0.5.0.md) | Its fault runs, and each failed one |

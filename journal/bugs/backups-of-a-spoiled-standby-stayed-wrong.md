@@ -8,6 +8,6 @@
 
 **Fix.** [The steps](../../CHANGELOG.md#if-you-ran-rollback) now end with a full backup, and name the backup to use for the span before it.
 
-**Test.** None, since only the changelog changed. The new steps have not been run as a whole.
+**Test.** None, since only the changelog changed. The steps were [run later](../mending-steps.md).
 
 **Cost.** One full backup. The program still cannot tell a spoiled backup from a sound one.

@@ -8,6 +8,6 @@
 
 **Fix.** [That check](../../CHANGELOG.md#if-you-ran-rollback) is now the first step. A resync by 0.5.0 [may copy from another wrong standby](a-resync-copied-from-another-wrong-standby.md), so those are stopped first, and `compare` is repeated.
 
-**Test.** None, since only the changelog changed. The new steps have not been run as a whole.
+**Test.** None, since only the changelog changed. The steps were [run later](../mending-steps.md).
 
 **Cost.** None. Nothing stops an operator who skips the step.
