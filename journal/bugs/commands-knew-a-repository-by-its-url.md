@@ -10,4 +10,4 @@
 
 **Test.** `test_commands_do_not_vouch_for_a_place_that_the_nodes_have_left` and `test_two_repositories_with_one_url_keep_their_own_counts`.
 
-**Cost.** None. `node add` still gives a new node the `repo` of the command's file.
+**Cost.** `node add` refuses a `repo` other than the one that all nodes use, unless `--node-set` gives it (`test_a_new_node_does_not_get_a_repository_that_the_others_do_not_use`).

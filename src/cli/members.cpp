@@ -7,6 +7,7 @@
 #include "cli/shard_kit.h"
 #include "cli/shard_link.h"
 #include "node/admin/routes.h"
+#include "node/repository/last_place.h"
 #include "shard/sync_set.h"
 
 namespace tideline::cli {
@@ -210,9 +211,29 @@ class Membership {
         kit_.shard_file().string());
   }
 
+  // So may the repository have been moved.
+  Result<> require_present_repo() const {
+    const auto sets_it = [](const std::string& setting) { return setting.starts_with("repo="); };
+    if (std::ranges::any_of(flags_.node_settings, sets_it)) return {};
+    std::set<std::string> used;
+    for (const Survey survey = link_.survey(); const NodeView& node : survey.nodes) {
+      const Json place = node.answers() ? node.status.value("last_repo", Json()) : Json();
+      if (!place.is_null()) used.insert(place.at("url").get<std::string>());
+    }
+    used.erase(LastPlace::kUnnoted);
+    // Nodes that differ have mounts of their own.
+    if (used.size() != 1 || used.contains(link_.config().repo)) return {};
+    return fail(
+        ErrorCode::kInvalid,
+        "the nodes archive to {0}, but the new one would use {1}. Set `repo` in {2}, or add --node-set "
+        "repo={1} if that is the same place",
+        printable(*used.begin()), link_.config().repo, kit_.shard_file().string());
+  }
+
   // A member that is named again keeps its zone, and the settings and secrets in its folder.
   Result<Member> write_folder(NodePlace place, const Member* present) {
     if (present == nullptr) TRY(require_second_repo());
+    if (present == nullptr) TRY(require_present_repo());
     if (present == nullptr) return kit_.write_node(place, flags_.node_settings, flags_.old_name);
     if (place.zone.empty()) place.zone = present->zone;
     if (present->client != place.client || present->zone != place.zone) {

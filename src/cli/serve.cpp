@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <regex>
 
 #include "base/certificates.h"
 #include "base/logging.h"
@@ -10,7 +11,7 @@
 #include "cli/own_etcd.h"
 #include "cli/process.h"
 #include "node/admin/routes.h"
-#include "node/watches/self_check.h"
+#include "node/config/etcd_files.h"
 #include "runtime/background_log.h"
 #include "runtime/crash_report.h"
 #include "runtime/fault.h"
@@ -29,10 +30,6 @@ void raise_descriptor_limit() {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
 }
-
-// etcd reads its certificate at each handshake. So it gets a copy, which changes only once the node has
-// accepted the files. The key is in the same file, so that both change at once.
-Path etcd_identity_copy(const Config& config) { return config.data_dir.string() + ".etcd-identity"; }
 
 Result<> give_etcd_its_identity(const Config& config, const EtcdTls::Texts& texts) {
   const Path copy = etcd_identity_copy(config);
@@ -53,10 +50,26 @@ Result<EtcdTls::Texts> accept_etcd_tls(const Config& config) {
   return texts;
 }
 
+// A header is one short line, and the server trims it and decodes its escapes.
+Result<> check_tokens_fit_a_header(const Config& config) {
+  constexpr std::size_t kLongestToken = 8000;
+  const std::regex altered(R"([\x00\r\n]|[ \t]$|%[[:xdigit:]]{2}|%u[[:xdigit:]]{4})");
+  for (const Secret* token : {&config.admin_token, &config.monitor_token}) {
+    if (token->value.size() <= kLongestToken && !std::regex_search(token->value, altered)) continue;
+    return fail(
+        ErrorCode::kInvalid,
+        "nobody can send the token in {}. It must be one short line, without a final blank or an escape "
+        "such as %20; `openssl rand -hex 32` makes one",
+        token->file.string());
+  }
+  return {};
+}
+
 // Nothing changes unless all of it is sound.
 Result<> reload(const ShardChoice& choice, const Config& running, Node& node, admin::Server& server) {
   const Config config = TRY(choice.load());
   TRY(config.check_for_serving());
+  TRY(check_tokens_fit_a_header(config));
   if (config.uses_tls() != running.uses_tls())
     return fail(ErrorCode::kInvalid, "turning TLS on or off needs a restart");
   if (config.uses_tls()) {
@@ -99,6 +112,8 @@ Result<> serve(const ShardChoice& choice) {
   // A restart takes new files as a reload does. With bad ones it can still serve, and etcd keeps the old.
   if (const auto accepted = accept_etcd_tls(config); !accepted)
     report_error("node.bad_certificate", "{}", accepted.error().message);
+  if (const Result<> fit = check_tokens_fit_a_header(config); !fit)
+    report_error("node.bad_token", "{}", fit.error().message);
   raise_descriptor_limit();
   keep_heaps_small();
   report_crashes();
@@ -128,12 +143,13 @@ Result<> serve(const ShardChoice& choice) {
 }
 
 Result<> serve_etcd(const Config& config, bool joining) {
-  const Path data_dir = config.data_dir.string() + ".etcd";
+  TRY(move_etcd_out_of_data_dir(config));
+  const Path data_dir = etcd_data_dir(config);
   if (config.etcd_peers.contains(config.name) && TRY(await_etcd_start(config, data_dir))) joining = true;
   Config with_copy = config;
   with_copy.etcd_tls.certificate = with_copy.etcd_tls.key = etcd_identity_copy(config);
   std::vector<std::string> command = TRY(etcd_command(with_copy, config.name, data_dir, joining));
-  TRY(make_directories(config.data_dir.parent_path()));
+  TRY(make_directories(data_dir.parent_path()));
   const EtcdTls::Texts texts = TRY(EtcdTls::read(config.etcd_tls));
   TRY(replace_file(etcd_authority_copy(config), texts.authority));
   TRY(give_etcd_its_identity(config, texts));

@@ -104,12 +104,17 @@ Field size(std::uint64_t Config::* member, std::uint64_t least) {
           [=](const Config& config) { return exact_size(config.*member); }};
 }
 
-Field duration(Duration Config::* member, Duration least) {
+// Waits are multiples of these settings, up to some thousands of the timeout, and must not overflow.
+constexpr Duration kLongestInterval = 3650 * 24h;
+constexpr Duration kLongestTimeout = 7 * 24h;
+
+// A value above `most` is a way to say "never", and counts as `most`.
+Field duration(Duration Config::* member, Duration least, Duration most = kLongestInterval) {
   return {[=](Config& config, const Given& given) -> Result<> {
             const Duration value = TRY(parse_duration(given.text));
             if (value < least)
               return fail(ErrorCode::kInvalid, "it must be at least {}", format_duration(least));
-            config.*member = value;
+            config.*member = std::min(value, most);
             return {};
           },
           [=](const Config& config) { return exact_duration(config.*member); }};
@@ -264,7 +269,7 @@ const std::vector<Setting>& settings() {
     {"etcd", "etcd_password_file", secret(&C::etcd_password), "That user's password."},
     {"etcd", "etcd_peers", addresses(&C::etcd_peers), "A list of `NODE=HOST:PORT` for `serve-etcd`. A member talks to the others on that port, and to clients on the one below."},
     {"etcd", "etcd_newcomer", name(&C::etcd_newcomer), "The member that `node add` or `node replace` last gave a place in that etcd. Its `serve-etcd` sets a former member's data aside."},
-    {"etcd", "failover_timeout", duration(&C::failover_timeout, 50ms), "How long a primary may be silent before it is replaced. A broken connection does not wait for it.", kAtRestart},
+    {"etcd", "failover_timeout", duration(&C::failover_timeout, 50ms, kLongestTimeout), "How long a primary may be silent before it is replaced. A broken connection does not wait for it.", kAtRestart},
 
     {"Repository", "repo", place(&C::repo), "A folder that every node mounts, or `s3://BUCKET/PREFIX`."},
     {"Repository", "repo_key_file", secret(&C::repo_key), "With a key, backups, archived log and reports are encrypted. Keep a copy away from the nodes."},
@@ -299,7 +304,7 @@ const std::vector<Setting>& settings() {
     {"Scheduled backups", "backup_full_every", number(&C::backup_full_every, 1, 1000), "One backup in this many is full, and the rest are incremental.", kSchedule},
     {"Scheduled backups", "backup_keep", number(&C::backup_keep, 0, 100'000), "How many scheduled backups to keep, with every moment that they span. Those taken by hand do not count. 0 keeps all.", kSchedule},
     {"Scheduled backups", "backup_keep_monthly", number(&C::backup_keep_monthly, 0, 12'000), "For how many months the first full backup of each is kept too. These outlive the log, and then restore to their end marks.", kSchedule},
-    {"Scheduled backups", "log_keep", duration(&C::log_keep, 0s), "How far back every moment stays restorable. Older backups outlive the log. `0s` keeps all log from the oldest backup that `backup_keep` keeps.", kSchedule},
+    {"Scheduled backups", "log_keep", duration(&C::log_keep, 0s, Duration::max()), "How far back every moment stays restorable. Older backups outlive the log. `0s` keeps all log from the oldest backup that `backup_keep` keeps.", kSchedule},
     {"Scheduled backups", "backup_grace_intervals", number(&C::backup_grace_intervals, 0, 1000), "For how many of `backup_interval` any expiry leaves the last state of an earlier timeline restorable, in case this shard is a copy.", kSchedule},
     // A limit spares a disk or link that other programs need. Off, since backups give way to commits by
     // themselves, and no one rate suits both night and peak. See journal/order-on-links.md.

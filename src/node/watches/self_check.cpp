@@ -2,6 +2,7 @@
 
 #include "base/certificates.h"
 #include "log/data_folder.h"
+#include "node/config/etcd_files.h"
 #include "runtime/ownership.h"
 
 namespace tideline {

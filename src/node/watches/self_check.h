@@ -9,11 +9,6 @@
 
 namespace tideline {
 
-// `serve-etcd` leaves here the authority that it started with, since etcd reads that only once.
-[[nodiscard]] inline Path etcd_authority_copy(const Config& config) {
-  return config.data_dir.string() + ".etcd-authority";
-}
-
 // Watches what a node needs only later: the rights to its files, certificates that last, and peers that
 // would let it take over. Thread-safe.
 class SelfCheck {
