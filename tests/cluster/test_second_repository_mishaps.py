@@ -3,7 +3,14 @@
 import shutil
 
 from harness import STEADY, Payments, Shard, eventually, position
-from test_second_repository import COUNT, await_second, pay, second_of
+from test_second_repository import (
+    COUNT,
+    SMALL_LOG,
+    await_second,
+    pay,
+    second_of,
+    write_until_present_log_is_deleted,
+)
 
 
 def restart_with(shard, **places):
@@ -78,3 +85,14 @@ def test_the_second_goes_with_another_first_only_on_an_operators_word(new_shard,
 
     node.run("backup", "init", "--second")
     await_second(node)
+
+
+def test_a_backlog_of_small_chunks_is_copied_without_a_wait_for_each(new_shard, folder):
+    shard = new_shard().up(standbys=0, settings=SMALL_LOG)
+    shard.sql(Payments.TABLE)
+    for each in range(40):
+        pay(shard, each)
+        shard.await_archive()
+    write_until_present_log_is_deleted(shard)
+    shard.run("settings", "set", "archive_interval=4s")
+    await_second(restart_with(shard, second_repo=folder / "far"))

@@ -233,7 +233,7 @@ class StreamArchiver final : public Archiver {
     uploads_[next_] = {uncut_since_.value_or(cut_at)};
     if (next_ >= saved) {
       uncut_since_.reset();
-    } else if (saved.bytes_since(next_) < chunk_bytes) {
+    } else if (saved.bytes_since(next_) < chunk_bytes && !source_.is_in_backlog()) {
       uncut_since_ = cut_at;
     }
     return cut;

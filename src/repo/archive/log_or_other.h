@@ -24,6 +24,8 @@ class LogOrOther {
   // Leaves a chunk's worth from `from` in `records`, and gives `from`. If neither has that log, it gives the
   // next position worth trying.
   [[nodiscard]] Result<Lsn> read(Lsn from, Lsn limit, Blob& records, const std::stop_token& stop);
+  // Whether the last read went to the other repository. It then ends with that one's chunk, however small.
+  [[nodiscard]] bool is_in_backlog() const { return reader_ != nullptr; }
 
  private:
   Result<Lsn> read_other(Lsn from, Lsn own_start, Blob& records, const std::stop_token& stop);
