@@ -3,6 +3,7 @@
 
 #include "repo/fixture.h"
 #include "repo/minio.h"
+#include "repo/restore/reader_lease.h"
 #include "repo/upkeep/expire.h"
 
 namespace tideline::repo {
@@ -85,6 +86,17 @@ TEST_F(KeyWithoutDelete, EndsAPulseUntilItsPrimaryBeatsAgain) {
   may_delete = true;
   must(sweep_pulses(*reopened(), {}));
   for (const char* level : {"pulses-0", "pulses-1", "pulses-2"}) EXPECT_EQ(objects_under(level), 0);
+}
+
+TEST_F(KeyWithoutDelete, EndsItsOwnLeaseAndNoOther) {
+  auto later = must(ReaderLease::take(shard->repository, Lsn(200), {}));
+  must(ReaderLease::take(shard->repository, Lsn(100), {})).reset();
+  EXPECT_EQ(must(held_by_readers(*reopened(), false, {})), Lsn(200));
+  later.reset();
+  EXPECT_FALSE(must(is_being_read(*reopened(), {})));
+  may_delete = true;
+  EXPECT_FALSE(must(held_by_readers(*reopened(), true, {})));
+  EXPECT_EQ(objects_under("readers"), 0);
 }
 
 TEST_F(KeyWithoutDelete, UsesEachAdoptionOnce) {

@@ -1,6 +1,7 @@
 #include "repo/restore/reader_lease.h"
 
 #include <algorithm>
+#include <set>
 
 #include "repo/restore/pin.h"
 #include "repo/store/names.h"
@@ -27,14 +28,32 @@ Result<Duration> renewal_in(Repository& repository, const std::stop_token& stop)
   return TRY(repository.keeps_removed(stop)) ? Duration(1min) : 2s;
 }
 
-Result<std::vector<Lease>> list_leases(Repository& repository, const std::stop_token& stop) {
+std::string end_key(std::uint64_t nonce) {
+  return fmt::format("{}/{}", kReadersFolder, numbered_name<1>({nonce}));
+}
+
+// Without those that have ended. With `tidy`, it removes these.
+Result<std::vector<Lease>> list_leases(Repository& repository, bool tidy, const std::stop_token& stop) {
+  const Listing listing = TRY(repository.list(kReadersFolder, stop));
+  std::set<std::string> ends;
+  for (const auto& object : listing.objects) {
+    if (const auto nonce = numbers_in<1>(object.name)) ends.insert(end_key(nonce->front()));
+  }
   std::vector<Lease> leases;
-  for (const auto& object : TRY(repository.list(kReadersFolder, stop)).objects) {
-    if (const auto numbers = numbers_in<3>(object.name)) {
-      leases.push_back({fmt::format("{}/{}", kReadersFolder, object.name), Lsn(numbers->front()),
-                        time_of(numbers->back())});
+  std::vector<std::string> ended;
+  for (const auto& object : listing.objects) {
+    const auto numbers = numbers_in<3>(object.name);
+    if (!numbers) continue;
+    const auto [from, nonce, until] = *numbers;
+    std::string key = fmt::format("{}/{}", kReadersFolder, object.name);
+    if (ends.contains(end_key(nonce))) {
+      ended.push_back(std::move(key));
+    } else {
+      leases.push_back({std::move(key), Lsn(from), time_of(until)});
     }
   }
+  if (tidy && !ended.empty()) TRY(repository.remove_all(ended, stop));
+  if (tidy && !ends.empty()) TRY(repository.remove_all(std::vector(ends.begin(), ends.end()), stop));
   return leases;
 }
 
@@ -63,7 +82,10 @@ ReaderLease::~ReaderLease() {
   const OnStop hurry(stop_, [&] { short_timer = stop_after(kReleasePatienceAfterStop, impatience_); });
   // A renewal that was abandoned could land after its removal, and hold expiry for the whole lease.
   renewer_ = {};
-  if (!keys_.empty()) (void)repository_->remove_all(keys_, impatience_.get_token());
+  if (keys_.empty()) return;
+  const auto removed = repository_->remove_all(keys_, impatience_.get_token());
+  if (!removed && removed.error().code == ErrorCode::kDenied)
+    (void)repository_->put(end_key(nonce_), {}, impatience_.get_token());
 }
 
 Result<> ReaderLease::renew(const std::stop_token& stop) {
@@ -79,13 +101,13 @@ Result<> ReaderLease::renew(const std::stop_token& stop) {
 
 Result<bool> is_being_read(Repository& repository, const std::stop_token& stop) {
   const Duration lately = 5 * TRY(renewal_in(repository, stop));
-  return std::ranges::any_of(TRY(list_leases(repository, stop)), [&](const Lease& lease) {
+  return std::ranges::any_of(TRY(list_leases(repository, false, stop)), [&](const Lease& lease) {
     return std::chrono::abs(lease.until - kLease - wall_now()) < lately;
   });
 }
 
 Result<std::optional<Lsn>> held_by_readers(Repository& repository, bool tidy, const std::stop_token& stop) {
-  std::vector<Lease> leases = TRY(list_leases(repository, stop));
+  std::vector<Lease> leases = TRY(list_leases(repository, tidy, stop));
   std::vector<Lease> lapsed;
   std::ranges::copy_if(leases, std::back_inserter(lapsed), &Lease::lapsed);
   if (!lapsed.empty()) {
@@ -93,7 +115,7 @@ Result<std::optional<Lsn>> held_by_readers(Repository& repository, bool tidy, co
     // One look after each, since what holds a look up may hold up the renewals too.
     for (int missed = 0; missed < 3; ++missed) {
       if (!sleep_for(TRY(renewal_in(repository, stop)), stop)) return fail(ErrorCode::kStopped, "stopped");
-      leases = TRY(list_leases(repository, stop));
+      leases = TRY(list_leases(repository, false, stop));
     }
   }
   std::optional<Lsn> held;
