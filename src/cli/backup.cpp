@@ -386,7 +386,10 @@ Result<> verify(const BackupFlags& flags) {
   std::string problems;
   for (const std::string& problem : report.problems) problems += "\n  " + printable(problem);
   return fail(ErrorCode::kCorrupt,
-              "verification failed:{}\nPut right what is named, or take a new full backup", problems);
+              "verification failed:{}\nPut right what is named, or take a new full backup{}", problems,
+              problems.contains("has a gap") ? ". A gap that cannot be filled stays a failure until "
+                                               "`tideline backup expire` has removed the backups before it"
+                                             : "");
 }
 
 Result<> init(const BackupFlags& flags) {

@@ -27,8 +27,9 @@ Result<> GivenUp::require_all_read() const {
   if (!unread) return {};
   return fail(ErrorCode::kCorrupt,
               "the log past the target cannot all be read, so sequences may give its numbers "
-              "again: {}. Nothing was changed; put that object back, or add --accept-data-loss",
-              unread->message);
+              "again: {}. Nothing was changed; {}, or add --accept-data-loss",
+              unread->message,
+              unread->code == ErrorCode::kInvalid ? "choose a later target" : "put that object back");
 }
 
 void GivenUp::count_leaps(const ShardRecord& record, const ArchivedLog& archive) {
@@ -68,7 +69,10 @@ Result<> GivenUpReader::read_on(const ArchivedLog& present, const std::stop_toke
     if (read) break;
     if (read.error().code != ErrorCode::kCorrupt && read.error().code != ErrorCode::kNotFound) return read;
     found.unread = read.error();
-    const auto next = TRY(TRY(repo::ArchiveIndex::open(*repository_, history, stop)).at_or_after(at_));
+    repo::ArchiveIndex archive = TRY(repo::ArchiveIndex::open(*repository_, history, stop));
+    if (at_ < TRY(archive.expired_before()))
+      found.unread = Error{ErrorCode::kInvalid, fmt::format("the log at {} has expired", at_)};
+    const auto next = TRY(archive.at_or_after(at_));
     at_ = !next ? end : next->start > at_ ? next->start : next->usable_end;
     discarded.commits.clear();
     discarded.unlisted_bytes = std::min(at_, end).bytes_since(fork);

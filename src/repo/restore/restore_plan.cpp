@@ -46,7 +46,7 @@ class Planner {
           last != nullptr && last->outlives_log && TRY(last_position_of(*last)) < plan_.target) {
         return fail(ErrorCode::kInvalid,
                     "the log up to {0} has expired. Backup {1} outlives it, and restores up to {2}: "
-                    "give --backup {1} and no target",
+                    "give --backup {1} and no target, or for a rollback --to-lsn {2}",
                     plan_.target, last->id, TRY(last_position_of(*last)));
       }
       return fail(ErrorCode::kCorrupt,
@@ -299,6 +299,12 @@ class Planner {
       if (backup.damaged && backup.start <= plan_.target)
         return fail(ErrorCode::kCorrupt, "no backup that can be read reaches the target, but {} may: {}",
                     backup.id, backup.failure);
+    }
+    if (!earliest && target_.timeline.number != 0) {
+      return fail(
+          ErrorCode::kNotFound,
+          "no complete backup lies on timeline {}, and its first log is gone, so it cannot be restored",
+          target_.timeline.number);
     }
     if (!earliest) {
       return fail(ErrorCode::kNotFound,
