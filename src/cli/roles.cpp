@@ -99,12 +99,18 @@ Result<> recover_etcd(const Flags& flags) {
   for (const std::string& name : flags.losses.members) TRY(all.require_member(name));
   // One that the newest copy lacks may have been added since.
   Names unheard;
+  Names emptied;
+  const ShardRecord newest = node->remembered_record().value_or(ShardRecord());
   for (const NodeView& each : all.nodes) {
-    if (!each.remembered_record()) unheard.push_back(each.member.name);
+    const std::string& name = each.member.name;
+    if (each.remembered_record() || std::ranges::count(flags.losses.members, name) > 0) continue;
+    const bool is_empty = each.answers() && each.status.at("timeline") == 0;
+    (is_empty && newest.member(name) != nullptr ? emptied : unheard).push_back(name);
   }
   TRY(account_for_members(unheard, flags.losses));
-  const Json result = TRY(
-      link.call_with_progress(node->member, "record.recover", json_of(flags.losses, flags.accept_data_loss)));
+  Json arguments = json_of(flags.losses, flags.accept_data_loss);
+  arguments["emptied"] = emptied;
+  const Json result = TRY(link.call_with_progress(node->member, "record.recover", arguments));
   TRY(remember_members(flags.shard, link));
   if (flags.json) {
     print_json(result);

@@ -99,7 +99,7 @@ class RunningNode final : public Node {
                       .following = report.hears_primary ? view.leader : "",
                       .trusted = report.trusted,
                       .role_changes = view.role_changes,
-                      .history = report.history,
+                      .history = links_.joined ? report.history : storage_.control().state().history,
                       .redo = storage_.control().state().redo,
                       .flushed = report.end,
                       .replayed = report.replayed,

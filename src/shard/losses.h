@@ -13,6 +13,7 @@ struct Losses {
   bool repository = false;
   bool may_return = false;  // The members are only removed, so their machines may start again as they were.
   bool second_repository = false;
+  Names emptied;  // Those of `members` that run again on an empty folder, and stay in the shard.
 
   [[nodiscard]] Names gone_for_good() const { return may_return ? Names() : members; }
 };

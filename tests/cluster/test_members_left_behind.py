@@ -149,3 +149,27 @@ def test_a_pair_does_not_forget_that_its_primary_went_on_alone(new_shard, run_di
     for name in ("etcd", "n1", "n2"):
         shard.run("cluster", "start", name, check=False)
     assert not leader_or_reason(shard, "n1", "newer shard record", "the archive holds")
+
+
+def test_the_primarys_machine_shows_a_rollback_that_left_the_standbys_out(new_shard):
+    shard = new_shard().up(settings=["failover_timeout=5s"])
+    shard.sql(Payments.TABLE)
+    shard.run("backup", "create")
+    shard.run("restore-point", "good")
+    for name in (*STANDBYS, "n1", "etcd"):
+        shard.run("cluster", "stop", name)
+    shutil.copytree(shard.dir / "etcd", shard.dir / "snapshot")
+    shard.run("cluster", "start", "etcd")
+    (shard.dir / "n1").rename(shard.dir / "older")
+    shard.run("restore", "--to-name", "good", "--into", shard.dir / "n1")
+    shard.run("rollback", "n1", "--yes", "--accept-data-loss", "--without", "n2", "--without", "n3")
+    shard.run("cluster", "start", "n1")
+    shard.sql(PAY, node=shard.primary())
+    for name, older in (("n1", "older"), ("etcd", "snapshot")):
+        shard.run("cluster", "stop", name)
+        shutil.rmtree(shard.dir / name)
+        (shard.dir / older).rename(shard.dir / name)
+    (shard.dir / "repo").rename(shard.dir / "unmounted")
+    for name in ("etcd", "n1", *STANDBYS):
+        shard.run("cluster", "start", name, check=False)
+    assert not leader_or_reason(shard, "n1", "newer shard record", "went back")

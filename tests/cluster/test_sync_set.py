@@ -4,12 +4,15 @@ import contextlib
 import http.client
 import json
 import signal
+import socket
 import ssl
+import tomllib
 
 import harness
 import psycopg
 import pytest
 from harness import Payments, eventually
+from relay import Relay
 
 SLOW_DISK = {"TIDELINE_FAULTS": "log.sync=sleep:400"}
 
@@ -35,6 +38,27 @@ def test_a_slow_second_zone_saves_the_writes(new_shard):
     with Payments(shard.conninfo()):
         shard.run("node", "add", "n3@b", env=SLOW_DISK)
         eventually("n3 saves writes", lambda: shard.status()["sync_set"] == ["n3"], 30)
+
+
+def test_a_second_zone_serves_only_once_it_saves_the_writes(new_shard, spawn):
+    shard = new_shard().up(standbys=1, settings=[*zones("aa"), harness.STEADY])
+    host, port = tomllib.loads((shard.dir / "n1.toml").read_text())["peer_address"].split(":")
+    with socket.socket() as closed:
+        closed.bind((host, 0))
+        with Relay(*closed.getsockname()) as relay:
+            route = f"peer_routes=n1={host}:{relay.port}"
+            spawn("add", harness.PROGRAM, "node", "add", "n3@b", "--node-set", route, *shard.flags)
+            eventually("n3 has read the record", (shard.dir / "n3/shard.json").exists)
+            eventually("and tries to follow", lambda: "cannot follow" in (shard.dir / "n3.log").read_text())
+            shard.run("cluster", "stop", "etcd")
+            relay.target = (host, int(port))
+            eventually(
+                "n3 has caught up", lambda: "n3" in shard.standbys() or "yet to record" in shard.reason("n3")
+            )
+            assert "n3" not in shard.standbys()
+            shard.run("cluster", "start", "etcd")
+            shard.await_state("n3", "standby")
+            assert shard.status()["sync_set"] == ["n3"]
 
 
 def test_a_node_without_a_zone_does_not_pass_for_another_zone(new_shard):

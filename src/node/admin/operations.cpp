@@ -60,8 +60,10 @@ Result<Json> failover(Node& node, const Json& given, Stop /*stop*/) {
 }
 
 Result<Json> recover_record(Node& node, const Json& given, Stop /*stop*/) {
-  const ShardRecord record =
-      TRY(node.recover_record(losses_in(given), given.value("accept_data_loss", false)));
+  Losses losses = losses_in(given);
+  losses.emptied = names_in(given, "emptied");
+  losses.members.insert(losses.members.end(), losses.emptied.begin(), losses.emptied.end());
+  const ShardRecord record = TRY(node.recover_record(losses, given.value("accept_data_loss", false)));
   return Json{{"shard", record.name}, {"members", record.members.size()}};
 }
 

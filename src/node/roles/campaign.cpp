@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "base/memory.h"
 #include "node/roles/archived_log.h"
+#include "node/roles/lost_numbers.h"
 #include "node/roles/notices.h"
 #include "node/roles/record_check.h"
 #include "node/roles/rival_check.h"
@@ -127,6 +128,7 @@ class Fetcher {
       return fail(ErrorCode::kConflict, "this node has diverged from the log of {}; another must lead",
                   best.name);
     }
+    TRY(keep_lost_numbers(storage_, *links_.records.known(), fork));
     TRY(cut_log(storage_, best.history, !standing_.view().serving()));
 
     Log& log = storage_.log();

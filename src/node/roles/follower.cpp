@@ -17,6 +17,7 @@
 #include "runtime/fault.h"
 #include "runtime/sync.h"
 #include "shard/rollback.h"
+#include "shard/sync_set.h"
 
 namespace tideline {
 namespace {
@@ -567,10 +568,18 @@ class Follower {
     return {};
   }
 
-  // No client may come in while writes are saved on one disk. The primary must hear before this that the node
-  // could serve, since it seats a far one only then.
+  [[nodiscard]] bool is_needed_in_sync_set(const ShardRecord& record) const {
+    if (record.growing) return true;
+    if (record.timeline != turn_.timeline || !may_be_sync(record, record.primary, config_.name)) return false;
+    return std::ranges::any_of(record.sync_set, [&](const std::string& seated) {
+      return !record.is_barred(seated) && !may_be_sync(record, record.primary, seated);
+    });
+  }
+
+  // No client may come in while writes are saved on one disk, or in one zone if this is another. The primary
+  // must hear before this that the node could serve, since it seats a far one only then.
   bool await_sync_set(const std::stop_token& stop) {
-    for (Backoff pause(5ms, kDamageCheckGap); links_.records.known()->growing;) {
+    for (Backoff pause(5ms, kDamageCheckGap); is_needed_in_sync_set(*links_.records.known());) {
       standing_.set_reason(following() + ", which has yet to record a synchronous standby in etcd", false);
       if (service_.instance()->failure() || !sleep_for(pause.next(), stop)) return false;
       (void)links_.records.refresh(stop);

@@ -11,6 +11,7 @@
 #include "node/roles/copies.h"
 #include "node/roles/identity.h"
 #include "node/roles/lost_numbers.h"
+#include "node/roles/members_mark.h"
 #include "node/roles/notices.h"
 #include "node/roles/rival_check.h"
 #include "node/roles/write_stop.h"
@@ -180,7 +181,10 @@ Result<ShardRecord> Leader::record_timeline(Lsn started) {
     TRY(fault_point("promotion.before_record"));
     // Nothing is saved yet, so it does not matter which of several tries takes effect.
     auto stored = links_.records.swap(next, turn_.stop);
-    if (stored) return stored;
+    if (stored) {
+      record = *std::move(stored);
+      break;
+    }
     if (auto read = links_.records.refresh(turn_.stop); read && read->revision != record.revision) {
       record = *std::move(read);
       continue;
@@ -188,6 +192,13 @@ Result<ShardRecord> Leader::record_timeline(Lsn started) {
     standing_.set_reason(stored.error().message);
     TRY(give_way_if_stranded(true));
     if (!sleep_for(pause.next(), turn_.stop)) return fail(deposed());
+  }
+  // A rollback may have left members out, who know nothing of it.
+  if (const ShardRecord& claim = victory_.claim;
+      claim.last_rollback() != 0 && claim.last_rollback() == claim.timeline.number) {
+    if (const Result<> marked = store_members_mark(record, config_); !marked)
+      report_warning("notice.unstored", "this machine has no mark of the rollback: {}",
+                     marked.error().message);
   }
   return record;
 }
@@ -316,7 +327,9 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
   Instance& instance = *service_.instance();
   for (bool open = false; !turn_.stop.stop_requested();) {
     if (const std::string asker = take_stop_asker(); !asker.empty()) {
+      writes_stopped_ = true;
       stop_writes_for(asker, *this, storage_, standing_, links_, service_, turn_.stop);
+      writes_stopped_ = turn_.stop.stop_requested();
       (void)take_stop_asker();  // Whoever still wants a stop asks again.
       open = false;
       continue;

@@ -54,6 +54,7 @@ class Leader {
   [[nodiscard]] Result<Lsn> confirmed_saved(Instant deadline, const std::stop_token& stop);
   // Returns at once; see write_stop.h.
   void stop_writes(std::string asker);
+  [[nodiscard]] bool has_stopped_writes() const { return writes_stopped_; }
   void describe(NodeStatus& status) const;
   // Null without a repository.
   [[nodiscard]] SettingsKeeper::Lead* settings() const { return settings_.get(); }
@@ -92,6 +93,7 @@ class Leader {
   const Victory victory_;
   const Turn& turn_;
   bool admitted_before_ = false;
+  std::atomic<bool> writes_stopped_ = false;
   Flow flow_{config_.failover_timeout};
   Instant next_flow_news_;
   Spell isolation_;

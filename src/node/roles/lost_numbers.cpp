@@ -6,6 +6,7 @@
 #include "log/each_record.h"
 #include "node/common/waiting.h"
 #include "node/roles/leader.h"
+#include "shard/sync_set.h"
 #include "sql/catalog/given_numbers.h"
 
 namespace tideline {
@@ -95,13 +96,14 @@ Result<> pass_lost_numbers(Service& service, ByteView numbers, const std::stop_t
   const auto leader = service.leader.borrow();  // Its instance lasts as long.
   if (!leader) return fail(ErrorCode::kUnavailable, "the shard has no primary");
   // One that hands over or stops must log nothing more.
-  if (service.serving.borrow() && !service.clients->stats().open)
-    return fail(ErrorCode::kUnavailable, "the primary takes no writes");
+  const Error closed{ErrorCode::kUnavailable, "the primary takes no writes"};
+  if (leader->has_stopped_writes() || (service.serving.borrow() && !service.clients->stats().open))
+    return fail(closed);
   txn::Database& database = service.instance()->database();
   TRY(pass_each(database, numbers));
   Log& log = database.cache().log();
   if (log.saved().wait(log.end(), now() + kWaitForSaving, EitherStop(stop, leader.recalled()).token()))
-    return {};
+    return leader->has_stopped_writes() ? fail(closed) : Result<>();  // A rollback may not read that far.
   return fail(ErrorCode::kTimeout, "no standby has saved the move of sequences yet");
 }
 
@@ -109,8 +111,13 @@ Result<> leave_lost_numbers_behind(Storage& storage, txn::Database& database, co
                                    const std::stop_token& stop) {
   const Log& log = storage.log();
   const std::uint64_t loss = claim.last_loss() > claim.last_rollback() ? claim.last_loss() : 0;
+  // `recover-etcd` records the timeline of the best log that is left, so any before the loss may have served.
+  Timeline last_served = claim.timeline;
+  const Incarnation led = claim.seat(claim.primary).incarnation;
+  if ((led == Incarnation::kNone || led == kAbsent) && loss > last_served.number)
+    last_served.number = loss - 1;
   TRY(sql::leap_past_lost_numbers(database, loss, loss > claim.timeline.number,
-                                  count_lost_leaps(log.history(), claim.timeline)));
+                                  count_lost_leaps(log.history(), last_served)));
 
   const Path path = storage.control().data_dir() / data_folder::kLostNumbers;
   const Result<Bytes> kept = read_kept(path);

@@ -1,5 +1,6 @@
-// The epoch of a primary's last change of members, kept by its machine outside the data folder. If no standby
-// heard of that change, and the repository is away, nothing else shows that etcd and the folder predate it.
+// The epoch of a primary's last change of members or rollback, kept by its machine outside the data folder.
+// If no standby heard of that change, and the repository is away, nothing else shows that etcd and the folder
+// predate it.
 #pragma once
 
 #include "node/config/config.h"

@@ -36,6 +36,13 @@ Result<std::int64_t> revision_to_replace(Links& links, const ShardRecord& known,
   return present->revision;
 }
 
+void leave_out(ShardRecord& record, const Names& names) {
+  std::erase_if(record.members,
+                [&](const Member& member) { return std::ranges::count(names, member.name) > 0; });
+  std::erase_if(record.barred, [&](const std::string& name) { return record.member(name) == nullptr; });
+  if (record.members.size() < record.barred.size() + 2) record.barred.clear();  // Or nobody could lead.
+}
+
 }  // namespace
 
 Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const Losses& losses,
@@ -49,12 +56,9 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
     return fail(ErrorCode::kInvalid, "{} is running; it cannot be left out", links.config.name);
   TRY(require_second_copy(losses, accept_data_loss));
   ShardRecord record = known;
-  std::erase_if(record.members,
-                [&](const Member& member) { return std::ranges::count(losses.members, member.name) > 0; });
+  leave_out(record, losses.members);
   if (record.members.empty())
     return fail(ErrorCode::kInvalid, "that would leave no member; restore the shard");
-  std::erase_if(record.barred, [&](const std::string& name) { return record.member(name) == nullptr; });
-  if (record.members.size() < record.barred.size() + 2) record.barred.clear();  // Or nobody could lead.
   record.timeline = {};  // Nobody knows any more which timeline was recorded, so all count.
 
   // The archive is read before the members are asked, since a primary may still be adding to both.
@@ -107,7 +111,6 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   record.timeline = tip_of(record, best).timeline;
   record.primary = best.name;
   record.sync_set.clear();
-  record.growing = false;
   record.departed = 0;
   record.incarnations.clear();
   record.closed_at.reset();
@@ -122,11 +125,25 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
     record.sync_set.push_back(report.name);
     record.incarnations[report.name] = kAbsent;
   }
+  // Only a growing shard's primary can read how far it saved alone, so it must be the one to lead.
+  record.growing = known.growing && report_of(reports, known.primary) != nullptr;
+  if (record.growing) {
+    record.primary = known.primary;
+    record.sync_set.clear();
+    record.incarnations = {{known.primary, kAbsent}};
+  }
   record.begin_epoch();
   if (leaves_out) record.generation += kRecoveryLeap;
   std::ranges::sort(record.sync_set);
   if (losses.members.size() > 1 || record.awaits_archive || !whole)
     record.lossy_timeline = record.claimed.number;
+  // An empty folder answers no peer until etcd has a record, so it has counted as lost until here.
+  record.members = known.members;
+  if (std::ranges::any_of(reports, [&](const NodeReport& node) { return !known.is_barred(node.name); }))
+    record.barred = known.barred;
+  Names gone = losses.members;
+  for (const std::string& name : losses.emptied) std::erase(gone, name);
+  leave_out(record, gone);
   report_warning("etcd.recovered", "writing the shard record anew; {} has the best log, up to {}", best.name,
                  best.end);
   return links.records.swap(record, standing.stopping());
