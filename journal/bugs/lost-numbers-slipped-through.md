@@ -12,4 +12,4 @@
 
 **Cost.** After a recovery, sequences may leap further than they need.
 
-**Also tried.** A lost standby that ran on, cut off from etcd, and was fenced by a switchover. It did not cut its log: it asks etcd first once the new history has an earlier timeline that its record does not know.
+**Also tried.** A lost standby that ran on, cut off from etcd, and was fenced by a switchover. It did not cut its log: it asks etcd first once the new history has an earlier timeline that its record does not know, and before any rewind. By reading, one case is left: the fence of the lossy election itself reaches it late, while it cannot read etcd and needs no rewind.

@@ -12,4 +12,4 @@
 
 **Cost.** One small file.
 
-**Also tried.** A removal without a primary stores no mark either. That was only read: it cannot remove the primary or a synchronous standby, so the older record still names all who may lead next with a saved write of that time. No loss was shown, and it is unchanged.
+**Also tried.** A removal without a primary stores no mark either. A reading took that for harmless, which was wrong: the later check of the elections showed it as a bug of its own.

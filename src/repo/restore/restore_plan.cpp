@@ -291,7 +291,9 @@ class Planner {
       if (!loss) loss = used.error();
     }
     const auto from_zero = [](const ArchiveIndex::Stream& stream) { return stream.name.first == Lsn(); };
-    if (TRY(archive_.covering(Lsn())) || (!earliest && std::ranges::any_of(archive_.streams(), from_zero)))
+    const bool has_expired = target_.timeline.number != 0 && TRY(archive_.expired_before()) > Lsn();
+    if (TRY(archive_.covering(Lsn())) ||
+        (!earliest && !has_expired && std::ranges::any_of(archive_.streams(), from_zero)))
       return {};
     if (loss)
       return fail(loss->code, "{}; put it back, since no other backup reaches the target", loss->message);
@@ -300,7 +302,7 @@ class Planner {
         return fail(ErrorCode::kCorrupt, "no backup that can be read reaches the target, but {} may: {}",
                     backup.id, backup.failure);
     }
-    if (!earliest && target_.timeline.number != 0) {
+    if (!earliest && has_expired) {
       return fail(
           ErrorCode::kNotFound,
           "no complete backup lies on timeline {}, and its first log is gone, so it cannot be restored",
