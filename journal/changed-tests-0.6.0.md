@@ -25,6 +25,10 @@ The expected failures named here are in `tests/known_issues/`. Each passes on 0.
 | `test_one_of_two_silent_witnesses_*`, `pay_past_a_frozen_n1`, `test_open_roles.py` | Wait for a state, or for a new message | As strict |
 | `mesh_test`, `second_look_test`, `past_pages_test`, `given_numbers_test`, the harness and its reports | Follow an interface, or gain an option | As strict |
 | The simulator's rollbacks and faults | More kinds of round | Same checks, but each seed takes a new course |
+| `PausedFunctionTest.OutlastsTheRollbackOfItsTable` | Expects `40001` in place of a row that was rolled back | As strict. Where only rows are rolled back, a cursor still gives those that it had read ahead: 224 here and 225 in PostgreSQL |
+| `test_only_a_role_that_may_write_something_*`, `test_a_role_without_grants_fills_*` | The ration binds only a role without grants | **Weaker by design:** a reader writes log without a limit until `TEMPORARY` is revoked. The expected failure was dropped, not fixed: a role without grants is still refused, as the manual says |
+| `test_an_update_that_waited_keeps_*`, and the issue of effects in joins | Dropped as [no bugs](bugs/conditions-on-other-rows.md) | Both hold, since PostgreSQL's own answer follows its plan. For 25 of 2,500 joins no plan of its own drew as often, and only its manual excuses those |
+| `test_a_timeout_ends_a_cast_to_jsonb` | `LongCallTest.*` count checks in place of time | As strict for the conversion, but with no real session. By hand, a timeout at half of a `jsonb_agg` ended it on time only with the fix |
 | `MemoryTest.RefusesEachKindOfLargeStatement` | Its sixty windows differ | As strict. Equal ones are now computed once, so they no longer test the limit |
 | All others | Only add tests or assertions | Stricter |
 

@@ -11,6 +11,12 @@ Four fixes changed what an immutable expression gives. Tests that upgrade from 0
 | Check all while writes go on | A unique index whose meaning has changed admits duplicates meanwhile |
 | Doubt by the words of the bodies, in two grades | Chosen. Writers wait only where the meaning may have changed |
 
-The mark of a settled index lies where 0.5.0 ignores it, so that the upgrade can go node by node. If 0.5.0 leads again afterwards and writes such a table, its entries are old ones under a valid mark.
+The mark of a settled index lies where 0.5.0 ignores it, so that the upgrade can go node by node. But 0.5.0 could lead again, and write old entries under a valid mark. Of these remedies too, only the last was built.
+
+| Option | Outcome |
+|---|---|
+| Rebuild only once every member runs 0.6.0 | Writers are refused for as long as one member is away, and an index that 0.6.0 creates has the same flaw |
+| Note each timeline that 0.6.0 leads, and doubt again after a gap | A primary that dies before its note causes a rebuild, long after any upgrade. Standbys of 0.5.0 still read the new entries |
+| Store the expressions so that 0.5.0 cannot parse them | Chosen. It already serves reads of such a table and refuses writes. That costs only while it leads |
 
 The malformed bound `{1, 2}` went the other way, since it now is an error and has no new meaning. Loading escapes it, so it stays text, and no new definition may have one.

@@ -12,4 +12,4 @@
 
 **Two signs were missing.** A function whose pattern is no literal, or that compares a row that it builds, stayed in use until its check had found a wrong entry. Both now count as a changed meaning (`IndexDoubtTest.*`). So more indexes are rebuilt that did not need it, such as one with `substring(x, n)`.
 
-**Open:** 0.5.0 may lead again and write under the mark. It touches no record when it does, so the catalog cannot tell. A fix needs the release of each timeline's primary, and was not attempted. `test_a_rebuilt_index_stays_right_if_the_last_release_leads_again` is expected to fail.
+**0.5.0 could lead again** and write old entries under the mark, also into an index that 0.6.0 had created. It now cannot parse such an index, so it neither reads it nor writes its table, even where the doubt was needless. The test is `test_a_corrected_index_stays_right_if_the_last_release_leads_again`.

@@ -11,3 +11,5 @@
 **Cost.** Two loads of the catalog, where there was one. A rewritten table gives `0A000`, or `40001` if another session may have made its tree.
 
 **Rejected.** Adding only the new objects to the old catalog: they may refer to columns and indexes that it lacks. Reading no index at all: each lookup would scan its table after any DDL.
+
+**Open.** System views follow the newest definitions too, where PostgreSQL's follow the snapshot. A fix would keep both catalogs in the statement's frame, and was not attempted. `test_a_stable_function_lists_no_table_that_its_statement_has_made` is expected to fail.

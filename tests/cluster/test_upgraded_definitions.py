@@ -204,3 +204,35 @@ def test_no_dump_gives_a_call_to_an_old_overload(new_shard, caller):
     assert "v would call another overload of f" in refused.stderr
     shard.sql("ALTER FUNCTION f(int) RENAME TO g")
     subprocess.run(dump, capture_output=True, check=True)
+
+
+@pytest.mark.parametrize("is_new", [False, True], ids=["rebuilt", "new"])
+def test_a_corrected_index_stays_right_if_the_last_release_leads_again(new_shard, is_new):
+    def restart():
+        shard.run("cluster", "stop", "n1")
+        shard.run("cluster", "start", "n1")
+        shard.primary()
+
+    key = r"regexp_replace(x, '\d{02}', '*')"
+    index, insert = f"CREATE UNIQUE INDEX by_key ON t ({key})", "INSERT INTO t VALUES ('b11')"
+    shard = upgraded(new_shard, f"CREATE TABLE t (x text); CREATE TABLE u (); {'' if is_new else index}")
+    assert state_after_retries(shard, f"INSERT INTO t VALUES ('a11'); {index if is_new else ''}") is None
+    with running_release("0.5.0"):
+        restart()
+        assert state_of(shard, insert) == "0A000"
+        assert not reads_index(shard, f"{key} = 'a11'")
+        assert shard.sql("TABLE t") == [("a11",)]
+        shard.sql("ALTER TABLE u ADD n int; INSERT INTO u VALUES (1)")
+    restart()
+    assert [state_of(shard, insert) for _ in range(2)] == [None, "23505"]
+    assert reads_index(shard, f"{key} = 'a*'")
+
+
+def test_a_grouped_view_keeps_the_column_of_using_in_a_subquery(new_shard):
+    view = "SELECT (SELECT {} > 0) AS x, count(*) FROM a JOIN b USING (id) GROUP BY a.id"
+    tables = "CREATE TABLE a AS SELECT 1 AS id; CREATE TABLE b AS SELECT unnest(ARRAY[1.0, 1.00]) AS id"
+    shard = upgraded(new_shard, f"{tables}; CREATE VIEW v AS {view.format('id')}")
+    [(definition,)] = shard.sql("SELECT pg_get_viewdef('v')")
+    shard.sql(f"CREATE VIEW loaded AS {definition}")
+    assert shard.sql("TABLE v") == shard.sql("TABLE loaded") == [(True, 2)]
+    assert state_of(shard, f"CREATE VIEW w AS {view.format('b.id')}") == "42803"

@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-from harness import connect, eventually, running_release, sql
+from harness import connect, eventually, sql
 from known_issues import known_issue, shows_the_bug
 
 
@@ -31,30 +31,6 @@ def test_postgres_loads_a_view_that_groups_by_a_side_of_using(lone_node, postgre
         assert state is None
 
 
-@known_issue("0.5.0 writes outdated entries into an index that is marked as rebuilt")
-def test_a_rebuilt_index_stays_right_if_the_last_release_leads_again(new_shard):
-    def restart():
-        shard.run("cluster", "stop", "n1")
-        shard.run("cluster", "start", "n1")
-        shard.primary()
-
-    def insert(value):
-        return state_of(shard.conninfo(), f"INSERT INTO t VALUES ('{value}')")
-
-    with running_release("0.5.0"):
-        shard = new_shard().up(standbys=0)
-        shard.sql(r"CREATE TABLE t (x text); CREATE UNIQUE INDEX ON t (regexp_replace(x, '\d{02}', '*'))")
-    restart()
-    eventually("it is rebuilt", lambda: insert("a") is None)
-    with running_release("0.5.0"):
-        restart()
-        assert insert("b11") is None
-    restart()
-    eventually("it takes writes", lambda: insert("c") is None)
-    with shows_the_bug():
-        assert insert("b11") == "23505"
-
-
 @known_issue("a build holds no lock between its two transactions")
 def test_a_concurrent_build_outlasts_vacuum_full(lone_node):
     conninfo = lone_node.conninfo()
@@ -77,3 +53,14 @@ def test_a_concurrent_build_outlasts_vacuum_full(lone_node):
     assert states <= {None, "40001"}
     with shows_the_bug():
         assert states == {None}
+
+
+@known_issue("system views show the definitions that a stable function binds with, not those of its snapshot")
+def test_a_stable_function_lists_no_table_that_its_statement_has_made(lone_node):
+    lone_node.sql("""CREATE FUNCTION make() RETURNS text LANGUAGE plpgsql
+            AS $$BEGIN CREATE TABLE made (); RETURN 'made'; END$$;
+        CREATE FUNCTION is_listed(name text) RETURNS bool STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN EXISTS (SELECT FROM pg_class WHERE relname = name); END'""")
+    rows = lone_node.sql("SELECT is_listed(make())")
+    with shows_the_bug():
+        assert rows == [(False,)]

@@ -94,5 +94,28 @@ TEST_F(NewerDefinitionTest, AnotherSessionsNewTreesAreNotRead) {
   expect({{"FETCH c", "1"}, {"FETCH d", "40001"}});
 }
 
+TEST_F(NewerDefinitionTest, ARefreshedViewDoesNotPassForEmpty) {
+  constexpr std::string_view kCreate = "CREATE MATERIALIZED VIEW m AS SELECT n FROM t";
+  EXPECT_EQ(after(kCreate, "SELECT count(*) FROM m"), "0A000");
+  given(kCreate);
+  EXPECT_EQ(after("REFRESH MATERIALIZED VIEW m", "SELECT count(*) FROM m"), "0A000");
+  EXPECT_EQ(after("CREATE INDEX ON m (n)", "SELECT count(*) FROM m"), "1");
+}
+
+TEST_F(NewerDefinitionTest, AnIndexThatWasFinishedSinceIsNotRead) {
+  TestSession builder(node);
+  TestSession writer(node);
+  const std::string lock = "BEGIN; LOCK t IN SHARE UPDATE EXCLUSIVE MODE";
+  given(lock);
+  auto built = blocked(builder, "CREATE INDEX CONCURRENTLY ON t (n)");
+  auto locked = blocked(writer, lock);  // It comes between the build's two transactions.
+  given("COMMIT");
+  EXPECT_EQ(locked.get(), "LOCK TABLE");
+  given("BEGIN; DECLARE c CURSOR FOR SELECT ask('SELECT count(*) FROM t WHERE n = 1')");
+  EXPECT_EQ(writer("UPDATE t SET n = 2; COMMIT"), "COMMIT");
+  EXPECT_EQ(built.get(), "CREATE INDEX");
+  expect({{"CREATE TABLE made (); FETCH c", "1"}});
+}
+
 }  // namespace
 }  // namespace tideline::sql_test

@@ -94,5 +94,19 @@ TEST_F(StoredCallTest, NoCallerChoosesWhatADefinersNamesMean) {
   EXPECT_EQ(TestSession(node, "clerk")(call), "1");
 }
 
+TEST_F(StoredCallTest, NoWriterChoosesWhatNamesMeanInAnIndex) {
+  given(R"(CREATE FUNCTION f(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS 'DECLARE r int; BEGIN SELECT id INTO r FROM unnest(ARRAY[100]) id; RETURN r; END';
+           CREATE TABLE t (id int); CREATE UNIQUE INDEX ON t (f(id)))");
+  const auto insert_under = [&](std::string_view rule) {
+    return sql(fmt::format("SET plpgsql.variable_conflict = {}; INSERT INTO t VALUES (1)", rule));
+  };
+  EXPECT_EQ(insert_under("use_variable"), "42702");
+  given(R"(DROP INDEX t_f_idx; ALTER FUNCTION f SET plpgsql.variable_conflict = use_column;
+           CREATE UNIQUE INDEX ON t (f(id)))");
+  EXPECT_EQ(insert_under("use_variable"), "INSERT 0 1");
+  EXPECT_EQ(insert_under("use_column"), "23505");
+}
+
 }  // namespace
 }  // namespace tideline::sql_test

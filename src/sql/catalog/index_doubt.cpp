@@ -8,6 +8,15 @@
 namespace tideline::sql {
 namespace {
 
+constexpr std::string_view kFence = "needs 0.6.0: ";
+
+void for_each_text(Index& index, const auto& visit) {
+  if (index.predicate) visit(index.predicate.text);
+  for (KeyPart& part : index.parts) {
+    if (part.expression) visit(part.expression.text);
+  }
+}
+
 // Finds in a body a pattern that is no literal, or a row that is made in a comparison. A string is the word
 // "'".
 class OperandSigns {
@@ -156,6 +165,21 @@ void find_doubts(Table& table, const Catalog& catalog) {
     // It must not be read by a sibling's plan.
     if (index.doubt > IndexDoubt::kSlight) table.index_shape.append(bytes_of(index.oid));
   }
+}
+
+Table with_fences(Table table, const Catalog& catalog) {
+  if (table.is_partitioned() || table.persistence == Persistence::kTemporary) return table;
+  for (Index& index : table.indexes) {
+    if (index.vouched_for && Signs(catalog, index).doubt() > IndexDoubt::kSlight)
+      for_each_text(index, [](std::string& text) { text.insert(0, kFence); });
+  }
+  return table;
+}
+
+void remove_fences(Index& index) {
+  for_each_text(index, [](std::string& text) {
+    if (text.starts_with(kFence)) text.erase(0, kFence.size());
+  });
 }
 
 }  // namespace tideline::sql

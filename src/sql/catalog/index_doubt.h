@@ -11,4 +11,9 @@ namespace tideline::sql {
 // Sets Index::doubt, once the table's expressions are bound.
 void find_doubts(Table& table, const Catalog& catalog);
 
+// An earlier release must neither read nor write an index that it may compute otherwise. So the stored
+// expressions get a prefix that it cannot parse.
+[[nodiscard]] Table with_fences(Table table, const Catalog& catalog);
+void remove_fences(Index& index);
+
 }  // namespace tideline::sql

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "sql/catalog/index_doubt.h"
+
 namespace tideline::sql {
 namespace {
 
@@ -96,7 +98,10 @@ void fields(auto& io, Is<Table> auto& x) {
     for (ForeignKey& key : x.foreign_keys) key.inherited_from = origins[key.oid];
     for (Oid column = 0; column < x.columns.size(); ++column)
       x.columns[column].owns_not_null = origins.contains(column);
-    for (Index& index : x.indexes) index.vouched_for = origins.contains(index.oid);
+    for (Index& index : x.indexes) {
+      index.vouched_for = origins.contains(index.oid);
+      remove_fences(index);
+    }
   }
 }
 

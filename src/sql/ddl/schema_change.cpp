@@ -6,6 +6,7 @@
 #include <ranges>
 #include "runtime/task.h"
 #include "sql/catalog/given_numbers.h"
+#include "sql/catalog/index_doubt.h"
 #include "sql/catalog/lock_numbers.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/routine.h"
@@ -229,6 +230,11 @@ Oid SchemaChange::make_temporary_schema() {
   (void)claim(kNoSchema, schema.name);
   save(schema);
   return schema.oid;
+}
+
+void SchemaChange::put(const Table& table) {
+  if (std::ranges::none_of(table.indexes, &Index::vouched_for)) return writer_.put(table);
+  writer_.put(with_fences(table, catalog()));
 }
 
 void SchemaChange::rely_on_schema(const Object& object) {

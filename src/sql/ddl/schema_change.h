@@ -134,7 +134,7 @@ class SchemaChange {
       if constexpr (std::same_as<T, Table> || std::same_as<T, UserType>)
         require_lasting_types(object, types_used_by(object));
     }
-    writer_.put(object);
+    put(object);
     runtime.catalog_changed_unshown();
   }
   void grant_temporary(Oid grantee, bool granted) {
@@ -155,6 +155,8 @@ class SchemaChange {
   std::map<Oid, std::vector<std::pair<Oid, Oid>>> untold_children;
 
  private:
+  void put(const auto& object) { writer_.put(object); }
+  void put(const Table& table);
   // As rely_on(), for its owner, its grantees and these relations.
   void rely_on_others(const Object& object, std::set<Oid> relations);
   // Those on a relation are tested under its lock, and so cannot be lost.

@@ -18,13 +18,15 @@ NewerTrees find_newer_trees(txn::Transaction& transaction, const txn::Snapshot& 
         (before == nullptr && transaction.wrote(version_of_definition(transaction, present, table)));
     const auto is_newer = [&](TreeId tree) {
       if (is_all_own) return own_loads.contains(tree);
-      return before == nullptr ||
-             (tree != before->tree && std::ranges::count(before->indexes, tree, &Index::tree) == 0);
+      const auto was_whole = [&](const Index& index) { return index.tree == tree && index.is_valid(); };
+      return before == nullptr || (tree != before->tree && std::ranges::none_of(before->indexes, was_whole));
     };
+    // Its rows do have versions, but PostgreSQL shows them to every snapshot.
+    const bool is_refreshed = table.materialized && (before == nullptr || before->tree != table.tree);
+    const bool is_own = is_all_own || own_loads.contains(table.tree);
     for (const Table* each : lineage_of(newest, table)) {
-      if (is_newer(table.tree))
-        newer.tables[each->oid] =
-            own_loads.contains(table.tree) ? LoadedBy::kItself : LoadedBy::kPerhapsAnother;
+      if (is_refreshed || is_newer(table.tree))
+        newer.tables[each->oid] = is_own ? LoadedBy::kItself : LoadedBy::kPerhapsAnother;
       if (std::ranges::any_of(table.secondary_indexes(), is_newer, &Index::tree))
         newer.tables_with_indexes.insert(each->oid);
     }

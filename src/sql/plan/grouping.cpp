@@ -72,6 +72,12 @@ ExprPtr Grouping::replace(const ExprPtr& node) {
   }
   if (node->kind == ExprKind::kSubquery) {
     for (const Slot slot : scope_.planning.execution.subqueries[node->index]->references().slots) {
+      const auto left = scope_.left_sides.find(slot);
+      if (left != scope_.left_sides.end() && scope_.named_right_sides.empty() && sets_.empty() &&
+          !is_key(slot) && !has_grouped_primary_key(*scope_.relation_of(slot))) {
+        (void)translate(left->second);  // That side is grouped, so this equal one splits no group.
+        keys_.push_back({slot, make_column(left->second->type, slot)});
+      }
       require_grouped(slot, node->location);
     }
   }

@@ -324,13 +324,13 @@ ExprPtr QueryScope::reference(const VisibleColumn& column, std::uint16_t levels_
   column.relation->used[column.column] = true;
   if (planning.view_recorder != nullptr) planning.view_recorder->record_use(column, levels_up, location);
   const auto slot = static_cast<Slot>(column.relation->first + column.column);
-  if (!column.merged && levels_up == 0 && location >= 0 && planning.view == nullptr &&
-      left_sides.contains(slot))
-    named_right_sides.insert(location);
   QueryScope* inside = this;
   for (std::uint16_t level = 1; level < levels_up; ++level, inside = inside->parent_)
     inside->outer.further = true;
   if (levels_up > 0) inside->outer.slots.push_back(slot);
+  QueryScope& owner = levels_up > 0 ? *inside->parent_ : *this;
+  if (!column.merged && location >= 0 && planning.view == nullptr && owner.left_sides.contains(slot))
+    owner.named_right_sides.insert(location);
   ExprPtr expr = make_column(column.description().type, slot, levels_up, location);
   return column.merged ? binder.coerce(expr, *column.merged) : expr;
 }

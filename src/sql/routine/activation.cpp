@@ -46,15 +46,15 @@ Value follow_columns(Value row, const Table& before, const Table& after, Arena& 
   return followed.finish(arena);
 }
 
-NameConflict conflict_rule(const Runtime& runtime, const Program& program) {
+NameConflict conflict_rule(Runtime& runtime, const Program& program) {
   const std::optional<bool> prefers_variables = runtime.settings.effects().prefers_variables;
   if (program.conflict || !prefers_variables) return program.conflict.value_or(NameConflict::kError);
-  // Any role may set it, and must not thereby change what runs with another's rights.
+  // Any role may set it, and must not thereby change what runs with another's rights, or an index's entry.
   const auto sets_it = [](std::string_view clause) {
     return clause.starts_with("plpgsql.variable_conflict=");
   };
-  if (runtime.user_oid != runtime.login_oid && std::ranges::none_of(program.routine.settings, sets_it))
-    return NameConflict::kError;
+  const bool affects_others = runtime.user_oid != runtime.login_oid || runtime.frame().is_for_index;
+  if (affects_others && std::ranges::none_of(program.routine.settings, sets_it)) return NameConflict::kError;
   return *prefers_variables ? NameConflict::kUseVariable : NameConflict::kUseColumn;
 }
 
