@@ -34,6 +34,7 @@ TEST_F(ListedLocksTest, WaitersForTablesAndRowsShow) {
     auto waiting = blocked(other, wanted);
     expect({{"SELECT locktype, relation::regclass, mode FROM pg_locks WHERE NOT granted", shown}});
     given("COMMIT");
+    waiting.wait();
   }
 }
 
