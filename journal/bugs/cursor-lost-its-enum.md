@@ -10,4 +10,6 @@
 
 **Test.** `PortalTest.OnAStandbyAnOpenQueryKeepsTheTypesThatAMigrationDrops`.
 
-**Cost.** None. The unread rows of a `FETCH` that was itself suspended by a row limit are not covered.
+**Cost.** None.
+
+**A sibling.** The unread rows of a `FETCH` that a row limit had suspended still got `22P03`, since its own plan had no catalog. It now takes its cursor's. `test_suspended_fetch.py` failed before.

@@ -21,8 +21,12 @@ namespace {
 // The rows that a FETCH takes from its cursor. It takes them all in one step, so the cursor outlives that.
 class CursorRows final : public Operator {
  public:
-  CursorRows(Slots& slots, Portals& portals, std::string name, std::uint64_t count)
-      : Operator(slots), portals_(portals), name_(std::move(name)), left_(count) {}
+  CursorRows(Plan& plan, Portals& portals, std::string name, std::uint64_t count)
+      : Operator(plan.statement.query->slots),
+        catalog_(plan.execution.catalog),
+        portals_(portals),
+        name_(std::move(name)),
+        left_(count) {}
 
   void open() override {
     cursor_ = &portals_.find(name_, "cursor");
@@ -35,6 +39,7 @@ class CursorRows final : public Operator {
       cursor.expect_steps();
     }
     if (left_ == 0 || cursor.state() != Portal::State::kRunning) return false;
+    if (!catalog_) catalog_ = cursor.plan().execution.catalog;
     --left_;
     const Value* row = cursor.next();
     if (row != nullptr) std::copy_n(row, slots().size(), slots().from(0));
@@ -45,6 +50,7 @@ class CursorRows final : public Operator {
   }
 
  private:
+  CatalogPtr& catalog_;  // The FETCH's own. A row limit may hold its rows back until their types are gone.
   Portals& portals_;
   std::string name_;
   Portal* cursor_ = nullptr;
@@ -551,8 +557,8 @@ std::unique_ptr<Plan> Commands::plan_fetch(const PgQuery__FetchStmt& statement) 
   std::unique_ptr<Plan> plan =
       plan_for_columns(runtime_, *cursor.prepared->columns, statement.ismove != 0 ? "MOVE" : "FETCH");
   plan->statement.returns_rows = statement.ismove == 0;
-  plan->statement.query->root = std::make_unique<CursorRows>(plan->statement.query->slots, portals_,
-                                                             statement.portalname, statement.how_many);
+  plan->statement.query->root =
+      std::make_unique<CursorRows>(*plan, portals_, statement.portalname, statement.how_many);
   return plan;
 }
 
