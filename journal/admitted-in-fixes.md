@@ -3,7 +3,7 @@
 A reader listed the faults that the entries in `bugs/` and the tests admit.
 
 A row is *fixed* if the linked entry has a fix and its test is in the tree; those tests were not all run again.
-An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" is a judgement from the manual, unless the row names code or a trial. "Not checked" means that the row may still be open.
+An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" is a judgement from the manual, unless the row names code or a trial. "Unexplained" means that a failure left too little to find its cause.
 Its loosened checks are in [an entry of their own](loosened-checks.md).
 
 | Subject | Outcome |
@@ -29,24 +29,24 @@ Its loosened checks are in [an entry of their own](loosened-checks.md).
 | Numbers repeat after an accepted loss | [Partly fixed](bugs/accepted-loss-repeated-numbers.md) |
 | A known gap lets log go | [Fixed](bugs/known-gap-let-log-go.md) |
 | An old copy of the second repository | [Fixed](bugs/stale-second-passed-on-standbys.md) |
-| A copied shard passes the second's pin | [Fixed](bugs/a-copy-took-the-second.md) for a copy whose nodes have all moved. Otherwise not checked |
-| An idle original that cannot leave a pulse | Not checked |
-| An unreadable `notice` forgets another region | `NoticeFile` takes it for an open notice, not for none. The region's case: not checked |
+| A copied shard passes the second's pin | [Fixed](bugs/a-copy-took-the-second.md) for a copy whose nodes have all moved. A copy that passes for the original is the known issue of clones. By reading |
+| An idle original that cannot leave a pulse | Open, by reading; no test. It has a row in the known issues |
+| An unreadable `notice` forgets another region | `NoticeFile` takes it for an open notice, not for none. If every node of a left-out region loses that file, the region is as if it had never heard, which is open: `test_open_regions.py`. By reading |
 | A member that was declared lost runs on | Open, like the region |
-| A clock that was wrong from the start | Not checked |
+| A clock that was wrong from the start | Not a bug: `--to-time` goes [by the primary's clock](../docs/restore.md). By reading |
 | A lost object shows after hours | Not a bug: `status` gives the age of its look |
 | Archive tiers pass for restorable | [Fixed](bugs/archive-tier-passed-for-restorable.md), against a stand-in |
 | Effects in joins | Open (no test) |
 | An older shard cases only ASCII | Not a bug: a database keeps its locale |
 | `log` forgets a rewritten table | [Fixed](bugs/log-forgot-a-rewritten-table.md), but not for the log of older releases |
-| Failures without a cause | Not checked |
+| Failures without a cause | Unexplained; see [the journal's list](admitted-in-the-journal.md) |
 | `nextval` on an identity's sequence | [Fixed](bugs/a-role-without-rights-could-write.md) |
 | A stream outlives its certificate | Not a bug: a standby proves itself by `peer_secret` |
-| A deleted key stays as a fence | Not checked |
-| Large packets are dropped one way | Not checked |
-| A loop holds its worker | Not checked |
+| A deleted key stays as a fence | [Fixed](bugs/deleted-key-stayed-as-a-fence.md) unless the move is interrupted. That is open, by reading; no test. It has a row in the known issues |
+| Large packets are dropped one way | Open: `test_a_primary_notices_lost_packets_though_its_own_probes_pass`. In one run nothing was saved for 40 s, and `status` said healthy. With the fault on all connections, that test passes |
+| A loop holds its worker | No such loop is known: `scans_never_yield` was right in [the run of the outside scripts](checks-0.6.0.md). Not run again |
 | A crash between a notice and its change | Open (no test): an election may wait |
-| A bad sector in a file of one block | Not checked |
+| A bad sector in a file of one block | Not a bug: a damaged node may stop serving, and this one names the error. By reading |
 | A machine stays away after a power cut | Open: `test_a_shard_restarts_unaided_without_one_machine` |
 | A single node's damaged last pulse | Open (no test that fails) |
 | A deferred key gives a false `23503` | [Fixed](bugs/a-deferred-key-was-checked-too-early.md) |
@@ -58,10 +58,10 @@ Its loosened checks are in [an entry of their own](loosened-checks.md).
 | `tideline.confirm = 'commit'` | [Not a bug](promises-of-the-core.md) |
 | A primary without the repository keeps all log | Not a bug: promise 4 asks for it |
 | More damage makes a node unusable | Not a bug: promise 3 asks for it |
-| `--to-time` after a clock was far ahead | Not checked |
-| A rollback moves a sequence past its bounds | Not checked |
-| `0A000` after an old snapshot's description | Not checked |
-| A suspended `FETCH` loses its enum | Not checked |
+| `--to-time` after a clock was far ahead | Not a bug: the time is ambiguous, and the refusal gives the positions. By reading |
+| A rollback moves a sequence past its bounds | That it gives no number is [by design](../docs/rollback.md). Its dump is open: `test_a_sequence_that_a_rollback_has_exhausted_loads` |
+| `0A000` after an old snapshot's description | Not a bug: the driver's columns no longer fit, as [the manual](../docs/clients.md) says. By reading |
+| A suspended `FETCH` loses its enum | It was real, and is [fixed](bugs/cursor-lost-its-enum.md): `test_suspended_fetch.py` |
 | What 0.2.1 and 0.3.0 left | Open: `test_open_repository.py`, `test_open_dumps.py` |
-| Views of 0.3.0 keep names as text | Not checked |
+| Views of 0.3.0 keep names as text | Still so, by reading; no test. Only the names were stored, and the changelog of 0.4.0 says to replace such a view |
 | `status` waits for nobody by name | Fixed by reading: `unproven` has words for an empty list. No test |

@@ -98,3 +98,8 @@ The outside checks of 0.3.0 suspected these, or saw them once, without a script.
 
 Other leads that came up later are in the files on [answers](bugs/leads-on-answers.md), [roles](bugs/leads-on-roles.md), [storage](bugs/storage-leads.md) and
 [the repository](bugs/repository-leads-and-limits.md).
+
+## The expiry of 0.2.1 and a kept backup
+
+By reading, it was not refused and could delete one. It was tried on shards that 0.2.1, 0.4.0 and 0.5.0 had created, after a finished upgrade, `backup keep` and one more backup.
+Each time it stopped at a chunk with frames, and every backup stayed. It does delete one before the upgrade from 0.4.0 is finished: `test_an_older_expiry_spares_a_kept_backup`.

@@ -11,10 +11,10 @@ Someone who wrote none of them read each change, and asked whether the check is 
 | Tests on real nodes repeat a `rollback` that a silent node refused | As strict. Only that refusal is repeated, and the command must then succeed |
 | `log deleted` accepts the second repository's chunks, by name | **Was weaker, and is mended.** Chunks of a timeline counted past its end, so abandoned log could stand in for later log |
 | The limit on processor time is up to 30 times higher | As strict. It grows only with `--years`, and an endless loop passes any limit |
-| The differential tests count refusals apart | As strict as in 0.4.0: what `peers.py` excuses has not changed, and refusals are capped. The cap of 2% belongs to a new test. The excuses for portals and Unicode: not checked |
+| The differential tests count refusals apart | As strict as in 0.4.0: what `peers.py` excuses has not changed, and refusals are capped. The cap of 2% belongs to a new test. By reading, the excuse for Unicode is narrow, and the test of portals compares nothing after a transaction has failed |
 | PostgreSQL's pruning is off in the test of partitions | As strict. The reference then reads every partition, and Tideline still prunes |
 | The outside check with losses never passed beside an old repository | It passed once on 0.6.0, with the seed that had failed (50812): an old repository, an accepted loss and two rollbacks, with 10,121 writes judged. **It is still short:** it ended itself after 110 of 200 s, which it does at its limit on disk space. The episode now runs `backup init`, as the manual says |
-| Outside scripts were adapted, or not run | Not checked |
+| Outside scripts were adapted, or not run | **Weaker, and open.** [The last run](checks-0.6.0.md) lists those whose set-up fails, and the six for 2 TiB |
 | The analyzer has a ninth of its budget in `tests/` | **Weaker, and kept.** It has all of it in `src/` |
 | CI does not build the profile-guided package | **Weaker, and open.** Only `make package` tries those compiler options |
 | The torture run takes times from the node's clock | **Was weaker, and is mended** by `test_a_restore_goes_by_the_clients_clock` |

@@ -3,7 +3,7 @@
 A reader listed where that manual is weaker than before, contradicts itself, or admits a silent hazard.
 
 A row is *fixed* if the linked entry has a fix and its test is in the tree; those tests were not all run again.
-An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" is a judgement from the manual, unless the row names code or a trial. "Not checked" means that the row may still be open.
+An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" is a judgement from the manual, unless the row names code or a trial. "Unexplained" means that a failure left too little to find its cause.
 
 ## Weaker than before
 
@@ -14,22 +14,22 @@ An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" i
 | A `CALL` has committed before its error | [Fixed](bugs/a-half-committed-call-invited-a-retry.md) |
 | `40001` on a stalled or full standby | Open: `test_a_query_on_a_full_standby_outlasts_its_catching_up` |
 | More cases of `40001` after DDL | Not a bug. They stand in for [wrong writes](bugs/a-default-partition-took-a-siblings-row.md), and a retry passes |
-| An `UPDATE` that waited decides otherwise | [No bug](bugs/conditions-on-other-rows.md). The row's refusals: not checked |
+| An `UPDATE` that waited decides otherwise | [No bug](bugs/conditions-on-other-rows.md). The refusals are stated differences, and a retry passes. By reading |
 | Each awaited step pays a round trip | Not a bug: it is the price of [a fix](bugs/answers-without-proof.md) |
 | More known differences | Partly fixed, in [queries](bugs/small-differences-in-queries.md) and [routines](bugs/small-differences-in-routines.md) |
 | `VACUUM FULL`, `COLLATE "C"` and `TRIGGER` have effects | Not a bug: so they have in PostgreSQL. The lost grant is [fixed](bugs/grant-of-trigger-stored-nothing.md) |
 | Some views are refused | Not a bug: what is unsupported is refused |
-| Foreign keys differ | The deferred check is [fixed](bugs/a-deferred-key-was-checked-too-early.md). A subscription checks none in PostgreSQL either. The rest: not checked |
+| Foreign keys differ | The deferred check is [fixed](bugs/a-deferred-key-was-checked-too-early.md). A subscription checks none in PostgreSQL either. The rest are a refusal that PostgreSQL shares, and a stated lock. By reading |
 | `REINDEX` of a primary key rewrites | Not a bug: the table is stored in that index |
 | Waiting DDL may fail | Open: `test_open_locks.py` |
 | A concurrent build beside `VACUUM FULL` | Open (no test) |
 | Unicode 15; ASCII in an older shard | Not a bug. A database keeps its locale, or its indexes would be wrong |
-| Two functions outlast a timeout | Not checked |
+| Two functions outlast a timeout | [Fixed](bugs/long-conversions-outlasted-a-timeout.md): `LongCallTest.LooksForInterrupts`. Not run again |
 | Calls with effects follow the plan | Open (no test) |
 | New limits | Not a bug: each is a refusal that loses nothing |
-| A dump needs twice the room | Not checked |
+| A dump needs twice the room | Not a bug: a cost that [the manual](../docs/clients.md) states. By reading |
 | Old definitions do not load from a dump | Open: `test_open_dumps.py` |
-| Prepared statements after a migration | [Fixed](bugs/row-parameter-was-read-by-the-old-schema.md) for composite parameters. The rest: not checked |
+| Prepared statements after a migration | [Fixed](bugs/row-parameter-was-read-by-the-old-schema.md) for composite parameters. Other parameters keep their types, as in PostgreSQL; see below |
 | A slot loses its log | Past `slot_log_limit` it is refused, which is no bug. Other ways are [fixed](bugs/slots-lost-their-log.md) |
 
 ## Contradictions
@@ -45,7 +45,7 @@ An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" i
 | A slot keeps every confirmation | Open: `test_a_confirmed_commit_does_not_come_again` |
 | `information_schema.routines` is empty | Only the manual was wrong: a query showed the function. It is corrected |
 | Tables have no row types | The same |
-| Options that are ignored | `origin` is [fixed](bugs/origin-none-was-ignored.md). Open: `test_variable_conflict_decides_an_ambiguous_name`. The others change no result |
+| Options that are ignored | `origin` is [fixed](bugs/origin-none-was-ignored.md). So is [`plpgsql.variable_conflict`](bugs/variable-conflict-was-ignored.md). The others change no result |
 | Which collations work | The manual is corrected |
 | `ROLLBACK` takes no time | The manual is corrected: it has nothing to undo |
 | Publishing holds writers back | Not a bug. In a trial a writer passed while the publication waited, as with a schema change |
@@ -71,8 +71,8 @@ An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" i
 | ASCII in an older shard | See above |
 | Effects in joins; an `UPDATE` that waited | Open, as above |
 | Equal rows may share a `ctid` | Not a bug. The usual removal of duplicates left one of three |
-| Small differences in routines | `plpgsql.variable_conflict` is open, but gives an error and no wrong answer. The rest: not checked |
-| Old parameter types | Not checked |
+| Small differences in routines | `plpgsql.variable_conflict` is [fixed](bugs/variable-conflict-was-ignored.md). The rest remain, and the manual lists each as a difference. By reading |
+| Old parameter types | Not a bug. After a column went from `integer` to `numeric`, an older prepared `INSERT` stored 1.5 as 2, on PostgreSQL too |
 | Views of the catalog lack rows | Open: `test_pg_locks_shows_a_locked_table` |
 | psql, dates, `tzdata`, advisory locks and notifications | Not a bug: as in PostgreSQL |
 | The upgrade finishes unasked | [Fixed](bugs/a-role-without-rights-could-write.md) for a role without rights. Otherwise open (no test) |

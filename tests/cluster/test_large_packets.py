@@ -9,32 +9,35 @@ from tests.torture.links import relayed_links
 RECEIPT = "INSERT INTO receipts SELECT string_agg(md5(n::text), '') FROM generate_series(1, 5000) n"
 
 
+def drop_large_packets_from_n1(shard, links, calls):
+    """Only on the connections that `calls` names, by who opens them."""
+    addresses = {node["name"]: node["peer_address"].split(":") for node in shard.status()["nodes"]}
+    for name, callees in calls.items():
+        routes = [
+            f"{callee}={links.route(name, callee, (addresses[callee][0], int(addresses[callee][1])))}"
+            for callee in callees
+        ]
+        shard.run("cluster", "stop", name)
+        shard.run("cluster", "start", name, "--set", f"peer_routes={','.join(routes)}")
+        eventually(f"{name} serves", lambda name=name: shard.node(name)["state"] in ("primary", "standby"))
+    eventually(
+        "n1 leads again",
+        lambda: (
+            shard.run("switchover", "--to", "n1", check=False).returncode == 0
+            or shard.status()["primary"] == "n1"
+        ),
+    )
+    shard.await_state("n1", "primary")
+    shard.await_sync_set("n2", "n3")
+    for name in ("n2", "n3"):
+        links.drop_packets_over(("n1", name), 4000)
+
+
 def test_a_primary_whose_log_reaches_nobody_gives_way(shard):
     shard.run("pause")
     shard.sql("CREATE TABLE receipts (body text)")
-    addresses = {node["name"]: node["peer_address"].split(":") for node in shard.status()["nodes"]}
     with relayed_links() as links, ThreadPoolExecutor() as pool:
-        for name, callees in (("n2", ["n1"]), ("n3", ["n1"]), ("n1", ["n2", "n3"])):
-            routes = [
-                f"{callee}={links.route(name, callee, (addresses[callee][0], int(addresses[callee][1])))}"
-                for callee in callees
-            ]
-            shard.run("cluster", "stop", name)
-            shard.run("cluster", "start", name, "--set", f"peer_routes={','.join(routes)}")
-            eventually(
-                f"{name} serves", lambda name=name: shard.node(name)["state"] in ("primary", "standby")
-            )
-        eventually(
-            "n1 leads again",
-            lambda: (
-                shard.run("switchover", "--to", "n1", check=False).returncode == 0
-                or shard.status()["primary"] == "n1"
-            ),
-        )
-        shard.await_state("n1", "primary")
-        shard.await_sync_set("n2", "n3")
-        for name in ("n2", "n3"):
-            links.drop_packets_over(("n1", name), 4000)
+        drop_large_packets_from_n1(shard, links, {"n2": ["n1"], "n3": ["n1"], "n1": ["n2", "n3"]})
         pool.submit(sql, shard.conninfo("n1"), RECEIPT)
         try:
             shard.run("resume")

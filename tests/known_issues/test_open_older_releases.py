@@ -1,0 +1,125 @@
+"""Open bugs in what older releases have stored, or do beside this one."""
+
+import shutil
+
+import pytest
+from harness import STEADY, connect, free_ports, running_release, tideline
+from known_issues import known_issue, shows_the_bug
+from messages import Wire, query
+
+DRAW = "SELECT nextval('ids') FROM generate_series(1, 1500)"
+
+
+def old_shard(new_shard, release, standbys=0):
+    with running_release(release):
+        return new_shard().up(standbys=standbys, settings=[STEADY])
+
+
+def upgrade(shard, name="n1"):
+    shard.run("cluster", "stop", name)
+    shard.run("cluster", "start", name)
+    shard.run("status", "--wait", "90s")
+
+
+def roll_back(shard, *target):
+    shard.await_archive()
+    shard.run("cluster", "stop", "n1")
+    shutil.rmtree(shard.dir / "n1")
+    shard.run("restore", *target, "--into", shard.dir / "n1")
+    shard.run("rollback", "n1", "--yes")
+    shard.run("cluster", "start", "n1")
+    shard.primary()
+
+
+@known_issue("`log` does not name a table's commits from before a rewrite by 0.5.0")
+def test_log_names_a_table_that_the_last_release_rewrote(new_shard):
+    shard = old_shard(new_shard, "0.5.0")
+    shard.sql("CREATE TABLE payments (id int)")
+    shard.sql("INSERT INTO payments VALUES (1)")
+    shard.sql("VACUUM FULL payments")
+    upgrade(shard)
+    shard.await_archive()
+    listed = shard.run("log").stdout
+    with shows_the_bug():
+        assert "no longer exists" not in listed
+
+
+@known_issue("the log of 0.5.0 does not name the numbers of a sequence that an open transaction had altered")
+def test_a_rollback_passes_the_numbers_of_the_last_releases_migration(new_shard):
+    shard = old_shard(new_shard, "0.5.0")
+    shard.sql("CREATE SEQUENCE ids")
+    with running_release("0.5.0"), connect(shard.conninfo()) as migration:
+        migration.execute("ALTER SEQUENCE ids RESTART WITH 2")
+        given = set(migration.execute(DRAW))
+        shard.run("restore-point", "good")
+    upgrade(shard)
+    roll_back(shard, "--to-name", "good")
+    again = given.intersection(shard.sql(DRAW))
+    with shows_the_bug():
+        assert len(again) == 0
+
+
+@known_issue("the log of 0.4.0 does not name the numbers of a sequence that was altered in it")
+def test_a_rollback_passes_the_numbers_of_a_sequence_that_0_4_0_altered(new_shard):
+    shard = old_shard(new_shard, "0.4.0")
+    shard.sql("CREATE SEQUENCE ids")
+    with running_release("0.4.0"):
+        shard.run("restore-point", "good")
+    shard.sql("ALTER SEQUENCE ids INCREMENT 2")
+    given = set(shard.sql(DRAW))
+    upgrade(shard)
+    roll_back(shard, "--to-name", "good")
+    again = given.intersection(shard.sql(DRAW))
+    with shows_the_bug():
+        assert len(again) == 0
+
+
+@known_issue("a check may call a function that a member of 0.4.0 lacks")
+def test_0_4_0_writes_a_table_that_was_altered_during_the_upgrade(new_shard):
+    shard = old_shard(new_shard, "0.4.0", standbys=2)
+    shard.sql("CREATE TABLE payments (note text)")
+    upgrade(shard, "n2")
+    shard.run("switchover", "--to", "n2")
+    with Wire(shard.conninfo("n2")) as session:
+        replies = dict(session.ask(query("ALTER TABLE payments ADD CHECK (regexp_count(note, 'x') = 0)")))
+    assert replies.get("E") in (None, "55000")
+    shard.await_state("n1", "standby")
+    shard.run("switchover", "--to", "n1")
+    with Wire(shard.conninfo("n1")) as session:
+        replies = dict(session.ask(query("INSERT INTO payments VALUES ('rent')")))
+    assert replies.get("E") in (None, "0A000")
+    with shows_the_bug():
+        assert "E" not in replies
+
+
+@known_issue("before the upgrade from 0.4.0 is finished, an older release's expiry removes a kept backup")
+@pytest.mark.parametrize("release", ["0.2.1", "0.4.0"])
+def test_an_older_expiry_spares_a_kept_backup(new_shard, release):
+    shard = old_shard(new_shard, "0.4.0")
+    repo = ("--repo", shard.dir / "repo")
+    kept = shard.json("backup", "create")["id"]
+    tideline("backup", "keep", kept, *repo)
+    shard.sql("CREATE TABLE payments (id int)")
+    shard.run("backup", "create")
+    with running_release(release):
+        tideline("backup", "expire", "--keep", 1, *repo, check=False)
+    with shows_the_bug():
+        assert list(shard.dir.glob(f"repo/backups/{kept}/pages/*"))
+
+
+@known_issue("salvage misses the cascade of a foreign key that 0.5.0 added, if it was dropped again")
+def test_salvage_notices_a_key_of_the_last_release_that_came_and_went(new_shard, folder):
+    shard = old_shard(new_shard, "0.5.0")
+    shard.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE TABLE cards AS TABLE t")
+    shard.run("backup", "create")
+    shard.run("restore-point", "good")
+    shard.sql("ALTER TABLE cards ADD CONSTRAINT brief FOREIGN KEY (id) REFERENCES t ON DELETE CASCADE")
+    shard.sql("DELETE FROM t")
+    shard.sql("ALTER TABLE cards DROP CONSTRAINT brief")
+    upgrade(shard)
+    done = shard.run(
+        "salvage", "t", "--to-name", "good", "--work-dir", folder, "--port", free_ports(), check=False
+    )
+    assert "salvaged.t" in done.stdout, done.stderr
+    with shows_the_bug():
+        assert done.returncode == 1 or "cards" in done.stdout

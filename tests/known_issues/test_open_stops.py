@@ -1,0 +1,89 @@
+"""Faults after which writes stop until an operator acts."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import STEADY, Payments, eventually, sql
+from known_issues import known_issue, shows_the_bug
+
+from tests.cluster.test_large_packets import RECEIPT, drop_large_packets_from_n1
+from tests.torture.links import relayed_links
+
+
+def decided_primary(shard, wait):
+    """Gives the primary, or None once `status` names that wait."""
+    eventually("a decision", lambda: shard.status()["primary"] or wait in shard.run("status").stdout)
+    return shard.status()["primary"]
+
+
+@known_issue("a primary stays if large packets are lost only on the connections that its standbys opened")
+def test_a_primary_notices_lost_packets_though_its_own_probes_pass(shard):
+    shard.run("pause")
+    shard.sql("CREATE TABLE receipts (body text)")
+
+    def has_noticed():
+        return "drops large packets" in (shard.dir / "n1.log").read_text()
+
+    with relayed_links() as links, ThreadPoolExecutor() as pool:
+        drop_large_packets_from_n1(shard, links, {"n2": ["n1"], "n3": ["n1"]})
+        pool.submit(sql, shard.conninfo("n1"), RECEIPT)
+        try:
+            shard.run("resume")
+            with contextlib.suppress(AssertionError):  # A link that drops all of them is noticed sooner.
+                eventually("a verdict", has_noticed, 10)
+        finally:
+            shard.kill("n1")
+    with shows_the_bug():
+        assert has_noticed()
+
+
+@known_issue("after all nodes restart, an election waits for a machine that saved writes")
+@pytest.mark.parametrize("machines", [[STEADY]], indirect=True)
+def test_a_shard_restarts_unaided_without_its_primarys_machine(machines):
+    machines.sql(Payments.TABLE)
+    machines.await_sync_set("n2", "n3")
+    machines.await_archive()
+    machines.power_off("n1", "n2", "n3")
+    for node in ("n2", "n3"):
+        machines.start(node, "serve-etcd", "serve")
+    primary = decided_primary(machines, "--without n1")
+    with shows_the_bug():
+        assert primary
+
+
+@known_issue("with two nodes and no repository, a returning standby gets no seat in the sync set")
+@pytest.mark.parametrize("machines", [[STEADY]], indirect=True)
+def test_two_nodes_change_the_sync_set_without_the_repository(folder, machines):
+    machines.await_archive()
+    machines.await_sync_set("n2", "n3")
+    machines.processes["n3", "serve"].kill()
+    machines.await_sync_set("n2")
+    (folder / "repo").rename(folder / "unmounted")
+    machines.processes["n2", "serve"].kill()
+    machines.start("n3", "serve")
+
+    def is_seated():
+        return "n3" in machines.status()["sync_set"]
+
+    eventually("a decision", lambda: is_seated() or "or for the repository" in machines.run("status").stdout)
+    seated = is_seated()
+    with shows_the_bug():
+        assert seated
+
+
+@known_issue("a single node that has crashed waits if its last pulse is damaged")
+def test_a_single_node_restarts_beside_a_damaged_pulse(lone_node):
+    lone_node.sql(Payments.TABLE)
+    lone_node.await_archive()
+    eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
+    eventually("a pulse", lambda: list(lone_node.dir.glob("repo/pulses/*")))
+    lone_node.kill("n1")
+    lone_node.run("cluster", "stop", "n1")
+    for pulse in lone_node.dir.glob("repo/pulses/*"):
+        pulse.write_bytes(b"damaged")
+    lone_node.run("cluster", "start", "n1")
+    eventually("a decision", lambda: lone_node.status()["primary"] or "is damaged" in lone_node.reason("n1"))
+    primary = lone_node.status()["primary"]
+    with shows_the_bug():
+        assert primary
