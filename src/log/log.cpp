@@ -99,7 +99,7 @@ class SegmentedLog final : public Log {
     continue_at(flushed_.get(), TRY(last_block(flushed_.get())));
     set_history(control_.state().history);
     control_.kept().set_recent_log([this](Lsn from, ByteSpan into) {
-      return from + into.size() <= flushed_.get() && ring_.copy_out(from, into);
+      return from + into.size() <= flushed_.get() && copy_recent(from, into);
     });
     flusher_ = start_task("log-flusher", [this](const std::stop_token& stop) { run_flusher(stop); });
     return {};
@@ -225,7 +225,7 @@ class SegmentedLog final : public Log {
     const Lsn written = written_.get();
     const Lsn to = std::min({limit, written, from + into.size()});
     if (to <= from) return 0;
-    if (ring_.copy_out(from, into.first(to.bytes_since(from)))) {
+    if (copy_recent(from, into.first(to.bytes_since(from)))) {
       return to == written ? to.bytes_since(from) : whole_prefix({into.data(), to.bytes_since(from)});
     }
     return read_verified(from, limit, into.first(to.bytes_since(from)));
@@ -261,6 +261,11 @@ class SegmentedLog final : public Log {
     return {};
   }
 
+  void forget_flushed() override {
+    recent_from_ = flushed_.get();
+    disk_.forget();
+  }
+
   void observe(LogObserver* observer) override {
     const std::lock_guard lock(observer_mutex_);
     CHECK(observer == nullptr || observer_ == nullptr);
@@ -291,6 +296,10 @@ class SegmentedLog final : public Log {
   std::shared_ptr<const History> shared_history() const {
     const std::lock_guard lock(history_mutex_);
     return history_;
+  }
+
+  bool copy_recent(Lsn from, ByteSpan into) {
+    return from >= recent_from_.load() && ring_.copy_out(from, into);
   }
 
   // Puts `bytes` past the ring's end, and gives the length of the intact records that they begin with.
@@ -359,6 +368,7 @@ class SegmentedLog final : public Log {
 
   void continue_at(Lsn end, ByteView block) {
     ring_.reset(end, block);
+    recent_from_ = Lsn();
     unforged_from_ = Lsn::max();
     saved_.reset(std::min(saved_.get(), end));
     flushed_.reset(end);
@@ -465,6 +475,7 @@ class SegmentedLog final : public Log {
   std::unique_ptr<Segments> segments_;
   LogRing ring_;
   Timeline timeline_;  // Changes only while nobody appends.
+  std::atomic<Lsn> recent_from_;
   // All log from here on was received, and searched for forged records while it was in the processor's cache.
   std::atomic<Lsn> unforged_from_ = Lsn::max();
   alignas(64) Watermark written_;

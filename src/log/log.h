@@ -133,6 +133,9 @@ class Log : public LogSource {
   // Fills `into` with log as it is stored: not verified, nor cut at records. It must end by written().
   [[nodiscard]] virtual Result<> read_raw(Lsn from, ByteSpan into) = 0;
 
+  // From now on, read() and the kept log take all that is flushed so far from the disk, so its damage shows.
+  virtual void forget_flushed() = 0;
+
   // One observer at a time; null removes it, and waits for a call that is under way.
   virtual void observe(LogObserver* observer) = 0;
   // The log deletes by this rule in the background.

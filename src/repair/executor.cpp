@@ -75,6 +75,7 @@ Result<> Repair::prepare_log(const std::function<void()>& before_dropping_log, c
   }
   if (plan_.pages != PagesToCopy::kDiffering) return cut_log(folder_, primary_.history, true);
 
+  if (folder_.has_log()) folder_.log().forget_flushed();
   // The log may be the second copy of a saved write, and the pages the only others. So a sound node stays so.
   const std::optional<Stretch> kept = TRY(log_to_keep(stop));
   const ControlState state = control.state();
