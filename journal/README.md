@@ -156,6 +156,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | Faults admitted [in fixes](admitted-in-fixes.md) and [in the journal](admitted-in-the-journal.md) | What became of each |
 | [The changelog's mending steps](mending-steps.md) | What they did to data that 0.5.0 had spoiled |
 | [Loosened checks](loosened-checks.md) | A verdict on each, and the defences that still have no test |
+| [The rigs on 0.6.0](rigs-0.6.0.md) | Every run at peak |
 | [The soak](soak.md) | A node's memory over a long run |
 | [The checks of 0.5.0](checks-0.5.0.md) | Its fault runs, and each failed one |
 | [The rigs on 0.5.0](rigs-0.5.0.md) | Every run beside 0.4.0, and each target |
