@@ -450,7 +450,8 @@ class Follower {
                                .unread = serving && instance->database().unread()};
         },
         [this, own_end = storage_.log().end()] { return horizon(own_end); },
-        [this, redo = at_start.state.redo] { return disk_limit(redo); });
+        std::bind_front(&Follower::disk_limit, this, at_start.state.redo,
+                        primary_.history.entries().back().start));
     if (outcome) outcome = or_give_up(service_.open_instance());
     parting_.streamed = outcome.has_value();
     if (outcome && std::exchange(cache_is_cold_, false) && worth_surveying(at_start))
@@ -482,9 +483,10 @@ class Follower {
   }
 
   // Replay needs room for new pages before any log can go. So missed log must not take the disk ahead of it.
-  Lsn disk_limit(Lsn redo) const {
-    if (storage_.log().end() >= heard_saved_.load())
-      return Lsn::max();  // Replay may be waiting for this flush.
+  Lsn disk_limit(Lsn redo, Lsn timeline_start) const {
+    const Lsn saved = heard_saved_;
+    if (storage_.log().end() >= saved) return Lsn::max();  // Replay may be waiting for this flush.
+    if (saved <= timeline_start) return Lsn::max();  // So may the election, and no log goes before that ends.
     const auto instance = service_.replaying.borrow();
     const Lsn replayed = instance ? instance->replayer().replayed().get() : redo;
     const std::uint64_t room = storage_.log().disk_room().for_writes.bytes_since(replayed);
