@@ -6,7 +6,7 @@
 
 **Cause.** It wrote each logged value as a page, and dropped the folder's state, before it took room for the backup's pages.
 
-**Fix.** It first checks that those fit in the free space and what the folder takes, and otherwise leaves the folder alone. Pages that the log adds after the backup are not counted, since only replay shows them.
+**Fix.** It first checks that those fit in the free space and what the folder takes, and otherwise leaves the folder alone. Pages that the log adds after the backup are not counted, since only replay shows them. [Nor are holes that stay](a-restore-counted-holes-as-pages.md).
 
 **Test.** `test_after_a_restore_that_would_not_fit_in_its_place`.
 

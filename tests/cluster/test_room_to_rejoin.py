@@ -4,7 +4,7 @@ import os
 import shutil
 
 import pytest
-from harness import STEADY, eventually
+from harness import STEADY, eventually, position
 from small_values import RIGHT, TABLE, adding, insist, on_small_disk
 
 MIB = 1 << 20
@@ -94,6 +94,23 @@ def test_after_it_missed_more_log_than_its_disk_holds(tight):
     tight.run("compare")
 
 
+def test_an_election_does_not_wait_for_its_replay(tight):
+    tight.sql("CREATE TABLE hot AS SELECT generate_series(1, 2000), '' AS note")
+    tight.await_replay()
+    tight.run("cluster", "stop", "n3")
+    goal = tight.saved() + 24 * MIB
+    while tight.saved() < goal:
+        tight.sql("UPDATE hot SET note = repeat(md5(random()::text), 30)")
+    tight.kill("n1")
+    tight.run("cluster", "stop", "n1")
+    # Its replay stands still, as when new pages find no room.
+    tight.run("cluster", "start", "n3", check=False, env={"TIDELINE_FAULTS": "replay.batch=sleep:600000"})
+    try:
+        assert tight.primary(other_than="n1") == "n2"
+    finally:
+        tight.kill("n3")
+
+
 def test_after_a_restore_that_would_not_fit_in_its_place(tight, folder):
     add_values(tight)
     tight.run("backup", "create")
@@ -103,3 +120,38 @@ def test_after_a_restore_that_would_not_fit_in_its_place(tight, folder):
     start_n3(tight)
     assert tight.node("n3")["last_rejoin"]["bytes_copied"] == 0
     assert tight.sql(RIGHT, node="n3") == [(VALUES,)]
+
+
+def test_a_restore_needs_no_room_for_the_holes_that_it_keeps(mount, folder, new_shard):
+    shard = new_shard().up(standbys=0, settings=[on_small_disk(mount, folder, "n1", 256), "redo_time=1s"])
+    data = folder / "disk/data"
+    shard.sql("CREATE TABLE old (note text)")
+    for _ in range(20):
+        insist(shard, "INSERT INTO old SELECT repeat(md5(n::text), 30) FROM generate_series(1, 5000) n")
+    shard.run("backup", "create")
+    shard.run("restore-point", "full")
+    shard.sql("DROP TABLE old")
+    eventually("its pages are holes", lambda: (data / "pages/000000.pages").stat().st_blocks * 512 < 30 * MIB)
+    saved = shard.saved()
+    eventually("a checkpoint has them", lambda: position(shard.node("n1").get("redo_lsn") or "0/0") >= saved)
+    shard.run("backup", "create")
+    eventually("its log is gone", lambda: shutil.disk_usage(data).used < 90 * MIB)
+    shard.run("cluster", "stop", "n1")
+    # Another program leaves less than the table took.
+    with (folder / "disk/other").open("wb") as other:
+        os.posix_fallocate(other.fileno(), 0, (256 - 100) * MIB)
+
+    assert "left as it is" in shard.refusal("restore", "--reuse", "--into", data, "--to-name", "full")
+    assert "Kept" in shard.run("restore", "--reuse", "--into", data).stderr
+
+
+@pytest.mark.parametrize("megabytes", [112, 120])
+def test_a_restore_that_just_fits_has_the_room_of_the_log(mount, folder, new_shard, megabytes):
+    settings = [on_small_disk(mount, folder, "n1", megabytes), "redo_time=1s"]
+    shard = new_shard().up(standbys=0, settings=settings)
+    shard.sql(TABLE)
+    for first in range(0, VALUES, 500):
+        insist(shard, adding(first, 500))
+    shard.run("backup", "create")
+    shard.run("cluster", "stop", "n1")
+    shard.run("restore", "--reuse", "--into", folder / "disk/data")

@@ -57,8 +57,19 @@ bool is_empty_part(const Path& folder) {
   return names && std::ranges::all_of(*names, data_folder::belongs_to_disk);
 }
 
+Result<std::uint64_t> bytes_of_kept_holes(Control& control, std::uint64_t page_bytes,
+                                          const SliceProgress& kept) {
+  const auto files = TRY(PageFiles::open(control, 0));
+  std::uint64_t bytes = 0;
+  for (PageId page{}; number_of(page) < page_bytes / kPageBytes; page = page + 1) {
+    if (kept.of(page) && TRY(files->version_of(page)).hole) bytes += kPageBytes;
+  }
+  return bytes;
+}
+
 // What a folder holds is given up before the first page comes, so the pages must fit in its place.
-Result<> require_room_in_place_of(const Path& data_dir, std::uint64_t page_bytes) {
+Result<> require_room_in_place_of(Control& control, std::uint64_t page_bytes, const SliceProgress& kept) {
+  const Path& data_dir = control.data_dir();
   const Path pages = data_dir / data_folder::kPages;
   if (!path_exists(pages)) return {};
   const File disk = TRY(File::open(pages));
@@ -70,6 +81,7 @@ Result<> require_room_in_place_of(const Path& data_dir, std::uint64_t page_bytes
       if (file && &file->device() == &disk.device()) room += occupied_bytes(*file);
     }
   }
+  if (room < page_bytes) page_bytes -= bytes_of_kept_holes(control, page_bytes, kept).value_or(0);
   if (room >= page_bytes) return {};
   return fail(
       ErrorCode::kDiskFull,
@@ -92,13 +104,13 @@ class Restore {
   Result<> run() {
     TRY(hold(plan_.needs_from()));
     control_ = TRY(open_restore_folder(data_dir_, options_));
-    if (!is_ours(control_->state())) TRY(require_room_in_place_of(data_dir_, plan_.page_bytes));
     if (control_->state() == ControlState()) TRY(mark_restore_unfinished(*control_, plan_.target));
     for (const BackupInfo& backup : plan_.backups) TRY(pages_.add(backup.id));
     ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, plan_.archive_history, stop_));
 
     SliceProgress kept = is_ours(control_->state()) ? left_by_earlier_run() : TRY(survey());
     TRY(drop_what_is_too_old(kept, archive));
+    if (!is_ours(control_->state())) TRY(require_room_in_place_of(*control_, plan_.page_bytes, kept));
     TRY(claim_folder(kept));
     TRY(fault_point("restore.begun"));
     const Result<> replayed = replay(kept, archive);
@@ -133,6 +145,8 @@ class Restore {
   }
 
   Result<SliceProgress> survey() const {
+    // A survey takes room for large values, so none begins if the pages would not fit with every slice kept.
+    TRY(require_room_in_place_of(*control_, plan_.page_bytes, {.beyond = plan_.target}));
     return UsedFolder{*control_, *repository_, plan_, pages_.slice_pages(), threads_, options_}.survey(stop_);
   }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "log/data_folder.h"
+#include "log/kept/files.h"
 #include "log/log.h"
 #include "pages/edit.h"
 #include "pages/files.h"
@@ -53,6 +55,8 @@ class Survey {
     if (!agrees && !is_about_contents(agrees.error()) && agrees.error().code != ErrorCode::kInvalid)
       return fail(agrees.error());
     if (!agrees.value_or(false)) return SliceProgress();
+    // The restore must note its progress before the log goes.
+    room_for_values_ = TRY(disk_space(folder_.control.data_dir() / data_folder::kPages)).free_bytes / 4 * 3;
     TRY(parallel_for("restore-survey", folder_.threads, kept_.slices.size(),
                      [&](std::size_t slice) { return write_logged_pages(slice); }));
     TRY(files_->sync());
@@ -124,8 +128,17 @@ class Survey {
     }
     TRY(files_->read(pages));
     const auto is_intact = [](const PageBuffer& each) { return page_is_intact(each.id, each.page); };
-    if (!std::ranges::all_of(pages, is_intact) || !files_->write(pages)) kept_.slices[slice].reset();
+    if (!std::ranges::all_of(pages, is_intact) || !take_room(pages.size() * kPageBytes) ||
+        !files_->write(pages))
+      kept_.slices[slice].reset();
     return {};
+  }
+
+  bool take_room(std::uint64_t bytes) {
+    const std::lock_guard lock(mutex_);
+    if (bytes > room_for_values_) return false;
+    room_for_values_ -= bytes;
+    return true;
   }
 
   Result<> require_archived() const {
@@ -220,13 +233,16 @@ class Survey {
   std::atomic<Lsn> newest_ = Lsn();
   Mutex mutex_;  // Guards the rest.
   Version newest_shared_;
+  std::uint64_t room_for_values_ = 0;
   SliceProgress kept_{.slice_pages = folder_.slice_pages};
 };
 
 }  // namespace
 
 Result<SliceProgress> UsedFolder::survey(const std::stop_token& stop) const {
-  return Survey(*this, stop).run();
+  Result<SliceProgress> kept = Survey(*this, stop).run();
+  control.kept().files().close_all();  // Or their removal would free no room.
+  return kept;
 }
 
 }  // namespace tideline::repo
