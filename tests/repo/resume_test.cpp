@@ -127,10 +127,18 @@ class Reuse : public Resume {
     must(remove_tree(to));
     must(make_directories(to / "log"));
     shard.archive_all();
-    for (const std::string& name : must(list_directory(shard.first.dir.path()))) {
+    copy_each_file(shard.first.dir.path(), to);
+  }
+  // A recursive copy would leave out all that follows a file which has gone.
+  static void copy_each_file(const Path& from, const Path& to) {
+    for (const std::string& name : must(list_directory(from))) {
       std::error_code renamed;  // A spare segment may be.
-      std::filesystem::copy(shard.first.dir.path() / name, to / name,
-                            std::filesystem::copy_options::recursive, renamed);
+      if (std::filesystem::is_directory(from / name, renamed)) {
+        must(make_directories(to / name));
+        copy_each_file(from / name, to / name);
+      } else {
+        std::filesystem::copy(from / name, to / name, renamed);
+      }
     }
   }
   std::size_t expect_reused(const RestoreTarget& target) {
