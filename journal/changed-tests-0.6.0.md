@@ -14,6 +14,9 @@ The expected failures named here are in `tests/known_issues/`. Each passes on 0.
 | `create_ledger` of the torture run | Up to three tries | **Slightly weaker, and kept.** A needless failover in the set-up is now only counted, since a stalled machine causes one too. A retry needs a new timeline, and a crash is still a violation |
 | The simulator's `twin_restore` | Excuses a torn page that replay mends | **Weaker, and kept:** the old check failed sound restores. Replay must take the page past the target. One gap is left: a page that is torn in both restores compares as equal |
 | `Losses.*` on `doubt_about`, `RecordMonitor.*`, `WayPast.*` | Removed or rewritten with their rule | Replaced by `rivals_test.cpp` and `rivals.pml`. Refused removals are still in `record_test.cpp`. No new unit test stands for the cases of one zone, an empty sync set and a first election |
+| `test_a_signal_leaves_the_shard_as_it_was` | The leader waits for the signal, not ten seconds | As strict |
+| `test_a_stale_block_is_refused_*` | Its set-up moved | As strict |
+| `test_a_node_that_missed_a_rollback_needs_no_more_room_*` | Shows values that come back | Stricter: its old case must now pass, in `test_room_to_rejoin.py` |
 | `Notice.*` | No list of etcd's hosts | As strict, but for the two cases of an outside etcd, which that function no longer decides |
 | `Election.ALogOfAnUnclaimedTimeline*` | Writes on a claimed timeline outdate the record | Stricter |
 | Removals, replacements and bars, also in the simulator | `--accept-one-copy` | As strict. The simulator always passes it, so only cluster tests meet the refusal |

@@ -39,3 +39,12 @@ and `failed_sync_spoils_incremental` the second time, when `blocked-payments-are
 a pass reaches that block only as a generation fills. So the carried-over script inserts rows until the write has failed. It ran three times for each of `positions.1`, its twin, the seals and the
 journal, shortly before 622ec45. In all twelve the incremental backup restored rightly, and `verify` and `compare` passed. In eleven the node ended at the failed sync.
 In the other, a block of the seals failed outside any sync, just after the files had grown, and the script killed the node first. Of 16 more runs on the seals, 11 went that way, and each time the node ended at its next sync of that file.
+
+## Two scripts that were carried over to 0.6.0
+
+Each was run on the release that had its bug, to show that it can still fail.
+
+| Script | Fails twice of two on | Passes on |
+|---|---|---|
+| A catch-up by pages serves half a commit | 0.3.0 | 0.3.0 without the damage, 0.4.0, 0.5.0, 0.6.0 |
+| A foreign page spoils the count | 0.4.0 | 0.4.0 without the trigger, 0.5.0, 0.6.0 |

@@ -12,3 +12,5 @@ With room, and a slowed replay of 158 MiB, the election took 23 s in place of 0.
 **Test.** `test_an_election_does_not_wait_for_its_replay`.
 
 **Cost.** None against 0.5.0.
+
+**Still open, and not tried.** If replay fills the disk with pages before the log has come, no election ends, as in 0.5.0. Such a standby could save no write either. `tests/known_issues/test_open_room.py` shows it.

@@ -1,4 +1,6 @@
-"""Open bugs in which values of a few KiB take a whole page each."""
+"""Open bugs in which pages take room that is needed."""
+
+import shutil
 
 from harness import STEADY, eventually, tideline
 from known_issues import known_issue, shows_the_bug
@@ -36,3 +38,19 @@ def test_a_node_that_missed_a_rollback_needs_no_more_room_than_before(mount, fol
     shard.run("cluster", "start", "n3", check=False)
     with shows_the_bug():
         eventually("it serves", lambda: shard.node("n3")["state"] == "standby", patience_s=8)
+
+
+@known_issue("a standby's new pages take the room of the log that an election needs")
+def test_a_primary_is_elected_beside_a_standby_that_its_pages_have_filled(mount, folder, new_shard):
+    shard = new_shard().up(settings=[STEADY, on_small_disk(mount, folder, "n3", 48)])
+    shard.sql("CREATE TABLE wide (body bytea); CREATE TABLE notes (note text)")
+    # Zeros take many pages, but little log.
+    shard.run("cluster", "stop", "n3")
+    shard.sql("INSERT INTO wide SELECT %b FROM generate_series(1, 40000)", [bytes(1500)])
+    shard.run("cluster", "start", "n3", check=False)
+    eventually("its disk is full", lambda: shutil.disk_usage(folder / "disk").free < 4 << 20)
+    shard.sql("INSERT INTO notes SELECT repeat(md5(n::text), 30) FROM generate_series(1, 30000) n")
+    shard.kill("n1")
+    shard.run("cluster", "stop", "n1")
+    with shows_the_bug():
+        eventually("it leads", lambda: shard.node("n2")["state"] == "primary", patience_s=8)
