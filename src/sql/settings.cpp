@@ -211,9 +211,11 @@ bool is_custom_name(std::string_view name) {
   return !at_start;
 }
 
-std::size_t bytes_to_assign(const auto& value, const auto& undone) {
-  return 2 * (sizeof undone + value.text.size()) + undone.second.current.text.size() +
-         undone.second.after_commit.text.size();
+// With the vector's spare room.
+constexpr std::size_t kBytesOfUndoEntry = 192;
+
+bool has_setting(const auto& undo_entries, std::size_t index) {
+  return std::ranges::any_of(undo_entries, [index](const auto& entry) { return entry.first == index; });
 }
 
 }  // namespace
@@ -343,14 +345,34 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
 
 void Settings::assign(std::size_t index, Choice value, bool local) {
   Values& values = entries_[index].values;
-  std::pair undone(index, values);
-  memory_.add(bytes_to_assign(value, undone));
-  undo_.push_back(std::move(undone));
-  if (!local) {
-    values.after_commit = value;
-    ++values.plain_sets;
+  Values after{{}, local ? values.after_commit : value, values.plain_sets + (local ? 0 : 1)};
+  after.current = std::move(value);
+  if (has_setting(std::span(undo_).subspan(newest_mark_), index)) {
+    memory_.resize(memory_.bytes() - std::min(memory_.bytes(), values.bytes()) + after.bytes());
+  } else {
+    memory_.add(kBytesOfUndoEntry + after.bytes());
+    undo_.emplace_back(index, values);
   }
-  values.current = std::move(value);
+  std::swap(values, after);  // An assignment would keep the room of a long value.
+}
+
+void Settings::discard(Values& values) noexcept {
+  const Values gone = std::exchange(values, {});
+  memory_.force(memory_.bytes() - std::min(memory_.bytes(), kBytesOfUndoEntry + gone.bytes()));
+}
+
+void Settings::release(const Mark& mark) noexcept {
+  newest_mark_ = std::min(mark.outer, undo_.size());  // The transaction may have ended.
+  if (!changed_since(mark)) return;
+  std::size_t kept = mark.at;
+  for (auto& entry : std::span(undo_).subspan(mark.at)) {
+    if (has_setting(std::span(undo_).first(kept).subspan(newest_mark_), entry.first)) {
+      discard(entry.second);
+    } else {
+      std::swap(undo_[kept++], entry);
+    }
+  }
+  while (undo_.size() > kept) undo_.pop_back();
 }
 
 void Settings::reset_all() {
@@ -371,6 +393,7 @@ void Settings::force(std::string_view name, std::string_view value) {
 void Settings::keep_as_defaults() {
   for (Entry& entry : entries_) entry.initial = entry.values.current;
   undo_.clear();
+  newest_mark_ = 0;
 }
 
 std::optional<Settings::Shown> Settings::show(std::string_view name) const {
@@ -389,23 +412,20 @@ std::vector<Settings::Shown> Settings::show_all() const {
 
 void Settings::undo(std::size_t mark) {
   for (; undo_.size() > mark; undo_.pop_back()) {
-    const auto& [index, before] = undo_.back();
-    const std::size_t charged = bytes_to_assign(entries_[index].values.current, undo_.back());
-    memory_.force(memory_.bytes() - std::min(memory_.bytes(), charged));
-    entries_[index].values = before;
-    entries_[index].values.current.text.shrink_to_fit();
-    entries_[index].values.after_commit.text.shrink_to_fit();
+    auto& [index, before] = undo_.back();
+    discard(entries_[index].values);
+    entries_[index].values = std::move(before);
   }
   if (undo_.empty()) forget_undone_memory();
   derive_effects();
 }
 
-void Settings::roll_back_all_but_custom(std::size_t mark) {
+void Settings::roll_back_all_but_custom(const Mark& mark) {
   std::map<std::size_t, Choice> kept;
-  for (const auto& [index, before] : std::span(undo_).subspan(mark)) {
+  for (const auto& [index, before] : std::span(undo_).subspan(mark.at)) {
     if (index >= kDefinitions.size()) kept.try_emplace(index, entries_[index].values.current);
   }
-  undo(mark);
+  roll_back_to(mark);
   for (auto& [index, value] : kept) {
     Values& values = entries_[index].values;
     if (std::ranges::count(undo_, index, &decltype(undo_)::value_type::first) == 0)
@@ -415,9 +435,9 @@ void Settings::roll_back_all_but_custom(std::size_t mark) {
   forget_undone_memory();
 }
 
-void Settings::end_override(std::size_t first_mark, std::size_t last_mark) {
-  if (undo_.size() == last_mark) return undo(first_mark);
-  for (std::size_t at = last_mark; at-- > first_mark;) {
+void Settings::end_override(const Mark& first, const Mark& last) {
+  if (!changed_since(last)) return roll_back_to(first);
+  for (std::size_t at = last.at; at-- > first.at;) {
     const auto [index, before] = undo_[at];
     if (entries_[index].values.plain_sets == before.plain_sets) assign(index, before.current, true);
   }
@@ -427,6 +447,7 @@ void Settings::end_override(std::size_t first_mark, std::size_t last_mark) {
 void Settings::end_local_values() {
   for (Entry& entry : entries_) entry.values.current = entry.values.after_commit;
   undo_.clear();
+  newest_mark_ = 0;
   forget_undone_memory();
   derive_effects();
 }

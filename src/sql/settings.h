@@ -72,16 +72,38 @@ class Settings {
   [[nodiscard]] std::vector<Shown> show_all() const;
   [[nodiscard]] const Effects& effects() const { return effects_; }
 
-  [[nodiscard]] std::size_t mark() const { return undo_.size(); }
-  void roll_back_to(std::size_t mark) {
-    if (undo_.size() > mark) undo(mark);
+  // A moment to roll back to, by default the transaction's start. Each keeps one value of a setting at most.
+  struct Mark {
+    std::size_t at = 0;
+    std::size_t outer = 0;  // Where the mark before it is.
+  };
+  // A mark for as long as this lives.
+  class ScopedMark : public Mark {
+   public:
+    explicit ScopedMark(Settings& settings) : Mark(settings.mark()), settings_(settings) {}
+    ScopedMark(const ScopedMark&) = delete;
+    ScopedMark& operator=(const ScopedMark&) = delete;
+    ~ScopedMark() { settings_.release(*this); }
+
+   private:
+    Settings& settings_;
+  };
+
+  [[nodiscard]] Mark mark() { return {undo_.size(), std::exchange(newest_mark_, undo_.size())}; }
+  [[nodiscard]] bool changed_since(const Mark& mark) const { return undo_.size() > mark.at; }
+  // Ends this mark and all later ones. The values stay.
+  void release(const Mark& mark) noexcept;
+  // Ends all later marks.
+  void roll_back_to(const Mark& mark) {
+    if (changed_since(mark)) undo(mark.at);
+    newest_mark_ = undo_.size();
   }
   // The same, but the user's own settings keep their values until the transaction ends. That takes no memory
   // for each change, and so needs that there is no savepoint.
-  void roll_back_all_but_custom(std::size_t mark);
+  void roll_back_all_but_custom(const Mark& mark);
   // Takes back the local values that were set between two marks, as a function's SET clauses are. What a
   // plain SET has changed since then stays.
-  void end_override(std::size_t first_mark, std::size_t last_mark);
+  void end_override(const Mark& first, const Mark& last);
   void commit() {
     if (!undo_.empty()) end_local_values();
   }
@@ -102,6 +124,8 @@ class Settings {
     Choice current;
     Choice after_commit;  // Differs under SET LOCAL.
     std::uint32_t plain_sets = 0;
+
+    [[nodiscard]] std::size_t bytes() const { return current.text.size() + after_commit.text.size(); }
   };
   struct Entry {
     std::string name;
@@ -114,6 +138,7 @@ class Settings {
   [[nodiscard]] const std::string& value_of(std::string_view name) const;
   void assign(std::size_t index, Choice value, bool local);
   void undo(std::size_t mark);
+  void discard(Values& values) noexcept;
   void end_local_values();
   void forget_undone_memory();
   void derive_effects();
@@ -122,6 +147,7 @@ class Settings {
   FormatContext& format_;
   std::vector<Entry> entries_;  // The known ones in the order of their definitions, then the user's own.
   std::vector<std::pair<std::size_t, Values>> undo_;
+  std::size_t newest_mark_ = 0;
   MemoryCharge memory_;
   Effects effects_;
   std::uint32_t private_mark_ = 0;

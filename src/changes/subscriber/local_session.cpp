@@ -88,7 +88,7 @@ void LocalSession::as_owner_of(const sql::Table& table, const std::function<void
   const sql::Oid role = subscription_.run_as_owner ? subscription_.owner : table.owner;
   const sql::Override rights(session.role_oid, role);
   const sql::Override user(session.user_oid, role);
-  const std::size_t settings = session.settings.mark();
+  const sql::Settings::ScopedMark settings(session.settings);
   write();
   sql::end_settings_of_owner(session, settings);
 }

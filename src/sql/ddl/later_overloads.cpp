@@ -91,7 +91,7 @@ class TrialLoad {
 
 bool loads_with_same_calls(Runtime& runtime, const auto& user, const Routine& called) {
   const ActingRole acting(runtime, listing_of(runtime.catalog()).system_owner);
-  const std::size_t settings = runtime.settings.mark();
+  const Settings::ScopedMark settings(runtime.settings);
   runtime.settings.set("search_path", "pg_catalog", true);
   bool keeps_calls = false;
   try {

@@ -11,8 +11,8 @@ namespace tideline::sql {
 }
 
 // After one owner's code. Only a superuser's custom settings stay, for the rest of the transaction.
-inline void end_settings_of_owner(Runtime& runtime, std::size_t mark) {
-  if (runtime.settings.mark() <= mark) return;
+inline void end_settings_of_owner(Runtime& runtime, const Settings::Mark& mark) {
+  if (!runtime.settings.changed_since(mark)) return;
   if (!acts_as_superuser(runtime)) return runtime.settings.roll_back_to(mark);
   if (runtime.trigger_depth == 0) runtime.settings.roll_back_all_but_custom(mark);
 }

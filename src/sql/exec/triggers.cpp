@@ -181,7 +181,7 @@ void fire_queued_trigger(Runtime& runtime, const QueuedEvent& event) {
   Decoder in(event.values);
   for (Value& value : values) value = unpack_value(in);
   const auto [before, after] = rows_of(operation, values.data(), std::span(values).last(width).data());
-  const std::size_t settings = runtime.settings.mark();
+  const Settings::ScopedMark settings(runtime.settings);
   call(runtime, table, *trigger, operation, arena, before, after);
   if (runtime.is_replica()) end_settings_of_owner(runtime, settings);
 }

@@ -43,24 +43,25 @@ class Surroundings {
 // The SET clauses of a routine. After an error, the rollback undoes them.
 class OwnSettings {
  public:
-  OwnSettings(Runtime& runtime, const Routine& routine)
-      : runtime_(runtime), before_(runtime.settings.mark()) {
+  OwnSettings(Runtime& runtime, const Routine& routine) : runtime_(runtime) {
+    if (routine.settings.empty()) return;  // Then it may commit, which no mark outlasts.
+    before_.emplace(runtime.settings);
     for (const std::string_view setting : routine.settings) {
       const std::size_t equals = setting.find('=');
       runtime.settings.set(setting.substr(0, equals), setting.substr(equals + 1), true);
     }
-    after_ = runtime.settings.mark();
+    after_.emplace(runtime.settings);
   }
 
   void restore() {
-    if (after_ != before_) runtime_.settings.end_override(before_, after_);
+    if (before_ && after_) runtime_.settings.end_override(*before_, *after_);
     runtime_.heed_lock_timeout();
   }
 
  private:
   Runtime& runtime_;
-  std::size_t before_;
-  std::size_t after_ = 0;
+  std::optional<Settings::ScopedMark> before_;
+  std::optional<Settings::ScopedMark> after_;
 };
 
 // A position in a body means nothing in the client's text.
@@ -125,7 +126,7 @@ bool has_default_settings(Runtime& runtime) {
 }
 
 Value invoke_under_defaults(Runtime& runtime, Oid oid, const Invocation& call, Arena& arena) {
-  const std::size_t mark = runtime.settings.mark();
+  const Settings::ScopedMark mark(runtime.settings);
   for (const auto& [name, value] : {std::pair("extra_float_digits", "1"),
                                     {"IntervalStyle", "postgres"},
                                     {"DateStyle", "ISO, MDY"},
@@ -141,7 +142,7 @@ Value invoke_under_defaults(Runtime& runtime, Oid oid, const Invocation& call, A
 // give, and only an error under those says that the row has no entry.
 Value invoke_for_index(Runtime& runtime, Oid oid, Invocation call, Arena& arena) {
   call.is_for_index = true;
-  const std::size_t mark = runtime.settings.mark();
+  const Settings::ScopedMark mark(runtime.settings);
   const bool is_default = has_default_settings(runtime);
   std::optional<Value> entry;
   try {

@@ -25,7 +25,7 @@ std::uint64_t fill_from_query(Runtime& runtime, Oid oid, bool replaces) try {
   const Override user(runtime.user_oid, view.owner);
   const ActingRole acting(runtime, view.owner);
   const Override busy(runtime.frame().bars_writes, true);
-  const std::size_t settings = runtime.settings.mark();
+  const Settings::ScopedMark settings(runtime.settings);
   runtime.settings.set("search_path", "pg_catalog, pg_temp", true);
 
   const std::shared_ptr<const BoundView> bound = parse_view(view, runtime, runtime.memory);

@@ -191,8 +191,7 @@ std::optional<SqlError> NestedStatements::attempt(const std::function<void()>& b
     caught = error;
   }
   if (caught) block_.roll_back_to(start);
-  runtime_.events.release(start.events);
-  runtime_.mode.read_only = start.read_only;
+  block_.release(start);
   return caught;
 }
 

@@ -46,7 +46,7 @@ void TransactionBlock::roll_back() noexcept {
   if (runtime_.notifier) runtime_.notifier->roll_back_to(0);
   runtime_.transaction.rollback();
   runtime_.drawn_numbers.log(runtime_.services.database, runtime_.transaction);
-  runtime_.settings.roll_back_to(0);
+  runtime_.settings.roll_back_to({});
   gate_.transaction_ended(false);
   state_ = State::kNone;
 }
@@ -72,6 +72,12 @@ void TransactionBlock::roll_back_to(const Savepoint& savepoint) {
   runtime_.events.roll_back_to(savepoint.events);
   if (runtime_.notifier) runtime_.notifier->roll_back_to(savepoint.notifications);
   must(runtime_.transaction.rollback_to(savepoint.writes));
+}
+
+void TransactionBlock::release(const Savepoint& savepoint) {
+  runtime_.mode.read_only = savepoint.read_only;  // Unlike a setting, it ends here.
+  runtime_.settings.release(savepoint.settings);
+  runtime_.events.release(savepoint.events);
 }
 
 void TransactionBlock::fail() noexcept {
@@ -162,8 +168,7 @@ std::string_view TransactionBlock::run(const PgQuery__TransactionStmt& statement
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE: {
       require_explicit("RELEASE SAVEPOINT");
       const std::size_t released = find_savepoint(statement.savepoint_name);
-      runtime_.mode.read_only = savepoints_[released].read_only;  // Unlike a setting, it ends here.
-      runtime_.events.release(savepoints_[released].events);
+      release(savepoints_[released]);
       savepoints_.resize(released);
       runtime_.mode.in_savepoint = !savepoints_.empty();
       return "RELEASE";

@@ -44,7 +44,7 @@ class TransactionBlock {
   struct Savepoint {
     std::string name;
     txn::Savepoint writes;
-    std::size_t settings;
+    Settings::Mark settings;
     std::uint64_t portals;
     bool read_only;
     MemoryCharge memory;
@@ -54,6 +54,7 @@ class TransactionBlock {
   };
   [[nodiscard]] Savepoint savepoint(std::string name = {}) const;
   void roll_back_to(const Savepoint& savepoint);
+  void release(const Savepoint& savepoint);
 
  private:
   void begin();
