@@ -45,7 +45,7 @@ Connection::Connection(Services& services, SharedStatements& statements, SlowLog
                killed_.get_token()),
       gate_(runtime_, options, killed_.get_token()),
       portals_(runtime_),
-      block_(runtime_, portals_, gate_, killed_.get_token()),
+      block_(runtime_, portals_, gate_, killed_.get_token(), [this](const auto& work) { run_untimed(work); }),
       commands_(runtime_, portals_, block_),
       shared_(statements),
       nested_(runtime_, block_, commands_, shared_,
@@ -160,6 +160,20 @@ void Connection::heed_interrupts() const {
 
 void Connection::transaction_renewed(bool committed_write) {
   committed_inside_ = committed_inside_ || committed_write;
+  set_statement_deadline(statement_deadline_);
+}
+
+// What is left of the time still limits the wait for a standby.
+void Connection::run_untimed(const std::function<void()>& work) {
+  if (statement_deadline_ == kNever) return work();
+  const Duration left = statement_deadline_ - now();
+  set_statement_deadline(kNever);
+  work();
+  set_statement_deadline(now() + left);
+}
+
+void Connection::set_statement_deadline(Instant deadline) {
+  statement_deadline_ = deadline;
   runtime_.transaction.set_limits({runtime_.settings.effects().lock_timeout,
                                    std::min(statement_deadline_, timeouts_.transaction_deadline())});
   if (cancelled_) runtime_.transaction.cancel();  // It has just forgotten that.

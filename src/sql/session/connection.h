@@ -87,6 +87,8 @@ class Connection final : public Session {
   // Throws for a kill, a cancel or the transaction's timeout, which short statements never stop to look for.
   void heed_interrupts() const;
   void set_limits(Instant start);
+  void set_statement_deadline(Instant deadline);
+  void run_untimed(const std::function<void()>& work);
   // For a transaction that begins in the middle of a statement.
   void transaction_renewed(bool committed_write);
   [[nodiscard]] bool ended_with_own_commit() const {

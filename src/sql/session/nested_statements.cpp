@@ -203,7 +203,7 @@ void NestedStatements::end_transaction(bool commits) {
   for (std::size_t held = 0; held < open_.size();) open_[held++]->hold();
   runtime_.check_interrupts();
   const bool commits_write = commits && runtime_.transaction.has_written();
-  commits ? block_.end_implicit() : block_.fail();
+  commits ? block_.commit_for_procedure() : block_.fail();
   block_.admit(nullptr);
   on_new_transaction_(commits_write);
 }

@@ -19,12 +19,26 @@ void TransactionBlock::begin() {
 }
 
 void TransactionBlock::commit() {
+  untimed_([this] { run_deferred_work(); });
+  commit_writes();
+}
+
+void TransactionBlock::commit_for_procedure() {
+  if (state_ != State::kImplicit) return;
+  run_deferred_work();
+  commit_writes();
+}
+
+void TransactionBlock::run_deferred_work() {
   savepoints_.clear();
   state_ = State::kImplicit;  // A commit that fails ends the block too.
   runtime_.events.before_commit();
   portals_.hold_or_close();
   runtime_.events.before_commit();  // A held cursor's functions may have deferred more.
   runtime_.events.end_transaction();
+}
+
+void TransactionBlock::commit_writes() {
   if (runtime_.temporary_schema != 0 && runtime_.transaction.has_written()) apply_on_commit(runtime_);
   if (!runtime_.drawn_numbers.empty())
     runtime_.drawn_numbers.prepare_commit(runtime_.services.database, runtime_.latest_catalog());

@@ -13,9 +13,17 @@ class TransactionBlock {
  public:
   enum class State : std::uint8_t { kNone, kImplicit, kExplicit, kFailed };
 
+  // Runs work that statement_timeout does not count.
+  using Untimed = std::function<void(const std::function<void()>&)>;
+
   // No write commits once the session is `killed`.
-  TransactionBlock(Runtime& runtime, Portals& portals, OutputGate& gate, std::stop_token killed)
-      : runtime_(runtime), portals_(portals), gate_(gate), killed_(std::move(killed)) {}
+  TransactionBlock(Runtime& runtime, Portals& portals, OutputGate& gate, std::stop_token killed,
+                   Untimed untimed)
+      : runtime_(runtime),
+        portals_(portals),
+        gate_(gate),
+        killed_(std::move(killed)),
+        untimed_(std::move(untimed)) {}
 
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] Instant started_at() const { return started_at_; }
@@ -38,6 +46,8 @@ class TransactionBlock {
   void end_implicit() {
     if (state_ == State::kImplicit) commit();
   }
+  // Unlike any other commit, all of it counts as its statement's time.
+  void commit_for_procedure();
   // After any error. Releases at once the locks that the failed part took.
   void fail() noexcept;
 
@@ -59,6 +69,8 @@ class TransactionBlock {
  private:
   void begin();
   void commit();
+  void run_deferred_work();
+  void commit_writes();
   void roll_back() noexcept;
   std::string_view end(bool commits);
   [[nodiscard]] std::size_t find_savepoint(std::string_view name) const;
@@ -68,6 +80,7 @@ class TransactionBlock {
   Portals& portals_;
   OutputGate& gate_;
   std::stop_token killed_;
+  Untimed untimed_;
   State state_ = State::kNone;
   Instant started_at_;
   bool has_run_statement_ = false;
