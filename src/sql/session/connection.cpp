@@ -611,9 +611,10 @@ void Connection::start(Portal& portal, std::uint32_t row_limit, Protocol protoco
   }
   const PlannedStatement& planned = portal.plan().statement;
   if (!planned.returns_rows) return;
+  // A write returns no row before it has passed all its checks.
+  if (row_limit != 0 || portal.plan().may_write()) portal.expect_steps();
   if (protocol != Protocol::kExtended)
     must(runtime_.client.row_description(results_.describe(planned.query->columns)));
-  if (row_limit != 0) portal.expect_steps();
 }
 
 void Connection::finish(Portal& portal, std::uint64_t rows) {
