@@ -378,7 +378,9 @@ void reindex(SchemaChange& change, const PgQuery__ReindexStmt& statement) {
       }
     }
   };
-  TableEditor editor(change, std::move(table), "REINDEX");
+  // Events that only wait name their rows by keys, which stay. One that is running holds on to the old trees.
+  const bool is_at_rest = change.runtime.trigger_depth == 0 && !change.runtime.is_in_use(table);
+  TableEditor editor(change, std::move(table), is_at_rest ? TableEditor::kMayBeInUse : "REINDEX");
   rebuild(editor);
   editor.pass_down(rebuild);
   editor.save();
