@@ -6,30 +6,33 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "sql/exec/execution.h"
+#include "sql/spill/keyed_store.h"
 
 namespace tideline::sql {
 
 class ChangedRows {
  public:
-  explicit ChangedRows(MemoryAccount* account) : memory_(account) {}
+  explicit ChangedRows(Execution& execution) : execution_(execution), memory_(execution.memory()) {}
 
   static ChangedRows& of(Execution& execution) {
-    if (!execution.changed_rows) execution.changed_rows = std::make_shared<ChangedRows>(execution.memory());
+    if (!execution.changed_rows) execution.changed_rows = std::make_shared<ChangedRows>(execution);
     return *execution.changed_rows;
   }
   static std::size_t name_of(const Table& table, ByteView key) {
     return std::hash<ByteView>()(key) + table.oid;
   }
 
-  void add(std::size_t name) {
-    names_.insert(name);
-    memory_.resize(names_.bucket_count() * (sizeof name + 1));
-  }
-  [[nodiscard]] bool contains(std::size_t name) const { return names_.contains(name); }
+  void add(std::size_t name);
+  [[nodiscard]] bool contains(std::size_t name);
 
  private:
-  boost::unordered_flat_set<std::size_t> names_;
+  void store_recent();
+
+  Execution& execution_;
+  boost::unordered_flat_set<std::size_t> recent_;
   MemoryCharge memory_;
+  // On disk. Each place is null or holds twice as many as the place before it can, so they are few.
+  std::vector<std::unique_ptr<KeyedStore>> earlier_;
 };
 
 }  // namespace tideline::sql

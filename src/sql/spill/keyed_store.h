@@ -41,6 +41,7 @@ class KeyedStore {
   void reset();
   void add(ByteView key, ByteView payload) { records_.add(key, payload); }
   void finish();
+  void finish_on_disk() { build_file(); }  // Even if it fits in memory. It must not be empty.
   [[nodiscard]] bool will_spill() const { return records_.spilled(); }  // Before finish().
   [[nodiscard]] bool spilled() const { return file_ != nullptr; }
 
