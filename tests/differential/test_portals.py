@@ -85,3 +85,16 @@ def test_portals_step_by_step(lone_node, postgres):
                         for session in (own, their_own):
                             session.ask(query("ROLLBACK"))
                         break
+
+
+def test_a_write_that_fails_returns_no_row(lone_node, postgres):
+    with Wire(lone_node.conninfo()) as ours, Wire(postgres) as theirs:
+        for session in ours, theirs:
+            session.ask(query(TABLES))
+        for text in (
+            "INSERT INTO child VALUES (4), (9) RETURNING 0",
+            "INSERT INTO other VALUES (1), (0) RETURNING id",
+            "WITH a AS (INSERT INTO child VALUES (9)) SELECT 1",
+        ):
+            for request in query(text), parse("", text) + bind("", "") + execute("", 0) + SYNC:
+                assert ours.ask(request) == theirs.ask(request), text

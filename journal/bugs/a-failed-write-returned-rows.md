@@ -1,0 +1,17 @@
+# A write that failed had returned rows
+
+**Found by** `test_portals_step_by_step` at seed 31000. `INSERT ... RETURNING` sent its rows and then `23503`. PostgreSQL sends only the error.
+
+**Cause.** A write ran to its end first only if the client had limited the rows. Otherwise each row went out as it was written, before the checks at the statement's end.
+
+**Fix.** Every write runs to its end before its first row is sent.
+
+**Test.** `test_a_write_that_fails_returns_no_row`.
+
+**Cost.** Returned rows are copied once more, and many of them spill to disk. This was not measured.
+
+## Another difference at those seeds, which stays
+
+`test_concurrent_schedules[cascading triggers]` fails within seeds 31000 to 31009: PostgreSQL deadlocks, and Tideline runs both statements. Timing has no part in it.
+When a transaction updates a row for the second time, PostgreSQL checks its foreign keys even if they are unchanged, and so locks the parent.
+`KeyWatcher::updated` leaves that out on purpose. The key is still safe, since whoever removes the parent finds the child. To follow PostgreSQL would only add waits and deadlocks.
