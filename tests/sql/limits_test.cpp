@@ -53,7 +53,7 @@ TEST_F(MemoryTest, RefusesEachKindOfLargeStatement) {
            "COPY (SELECT " + listed("m", 60) + " FROM big) TO STDOUT",
            "SELECT 1 WHERE 1 IN (" + listed("@", 100'000) + ")",
            std::string(
-               "SELECT count(set_config('my.note', m || n, false)) FROM big, generate_series(1, 60) n"),
+               "SELECT count(set_config('my.note' || n, m, false)) FROM big, generate_series(1, 60) n"),
            std::string(
                "SELECT count(x) FROM (SELECT max(CASE WHEN t.id > 100 THEN big.m || t.id ELSE '' END) "
                "AS x FROM t, big WHERE t.id <= 200 GROUP BY a) s"),
