@@ -9,4 +9,4 @@ As in PostgreSQL, a procedure's `COMMIT` and `SET CONSTRAINTS` count in full.
 
 **Test.** `test_deferred_triggers_outlast_the_statement_timeout`, and `test_other_limits_still_end_deferred_triggers` for what must stay.
 
-**Cost.** Only `lock_timeout`, `transaction_timeout` or a cancel ends that work.
+**Cost.** Only `lock_timeout`, `transaction_timeout` or a cancel ends that work, also for a trigger that defers itself for ever. `EndlessTriggersMeetALimit` now uses `transaction_timeout`.

@@ -159,11 +159,10 @@ TEST_F(TriggerTest, EndlessTriggersMeetALimit) {
       "CREATE CONSTRAINT TRIGGER again AFTER UPDATE ON account DEFERRABLE FOR EACH ROW EXECUTE FUNCTION "
       "again()");
   expect({{"UPDATE account SET note = 'x'", "54001"},
-          {"UPDATE account SET note = repeat('x', 500000)", "53200"},
-          {"BEGIN; SET CONSTRAINTS ALL DEFERRED; UPDATE account SET note = 'x'; SET LOCAL statement_timeout "
-           "= 20; COMMIT",
-           "57014"},
-          {"SELECT max(length(note)) FROM account", "0"}});
+          {"UPDATE account SET note = repeat('x', 500000)", "53200"}});
+  const std::string deferred = "BEGIN; SET CONSTRAINTS ALL DEFERRED; UPDATE account SET note = 'x';";
+  EXPECT_EQ(TestSession(node)(deferred + "SET LOCAL transaction_timeout = 500; COMMIT"), "25P04");
+  EXPECT_EQ(sql("SELECT max(length(note)) FROM account"), "0");
 }
 
 TEST_F(TriggerTest, WhatIsNotBuiltIsRefused) {
