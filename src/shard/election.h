@@ -57,6 +57,7 @@ struct NodeReport {
   Lsn archived;                         // As far as it has heard.
   std::uint64_t record_generation = 0;  // Of the newest shard record that it has read.
   std::uint64_t led_generation = 0;     // Of the newest that a primary of its had read.
+  std::uint64_t members_mark = 0;       // The epoch of a change of members that its machine recalls.
   Notices notices;                      // Those of the newest epoch that it has stored.
   Inheritance inheritance;
 

@@ -1,6 +1,7 @@
 """After an accepted loss, sequences do not give the numbers of the lost log again."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 from harness import eventually, sql
@@ -135,3 +136,21 @@ def test_sequences_leap_once_past_log_that_a_rollback_cannot_read(lone_node, los
     crash(shard, "n1")
     shard.run("cluster", "start", "n1")
     assert shard.sql(NEXT, node=shard.primary()) == [(after + 1024,)]
+
+
+def test_sequences_leap_past_log_that_a_running_rollback_cannot_read(lone_node):
+    shard = lone_node
+    shard.sql(TABLE)
+    shard.run("backup", "create")
+    shard.run("restore-point", "good")
+    shard.sql("SELECT setval('payments_id_seq', 5000000000)")
+    shard.await_archive()
+    earlier = set(shard.dir.glob("repo/log/*/*/*"))
+    given = shard.sql(DRAW)
+    shard.await_archive()
+    with_the_numbers = set(shard.dir.glob("repo/log/*/*/*")) - earlier
+    shard.run("restore-point", "later")
+    for file in filter(Path.exists, with_the_numbers):  # An upload may have been under way.
+        file.write_bytes(bytes(file.stat().st_size))
+    shard.run("rollback", "--to-name", "good", "--yes", "--accept-data-loss")
+    assert shard.sql(NEXT, node=shard.primary())[0] > max(given)

@@ -8,7 +8,7 @@ import signal
 import harness
 import pytest
 from harness import Payments, eventually
-from unarchived_writes import crash
+from unarchived_writes import crash, repository_away
 
 from tests.cluster.test_older_etcd import leader_or_reason, snapshot_etcd
 from tests.cluster.test_sync_set import lose_together
@@ -173,3 +173,35 @@ def test_the_primarys_machine_shows_a_rollback_that_left_the_standbys_out(new_sh
     for name in ("etcd", "n1", *STANDBYS):
         shard.run("cluster", "start", name, check=False)
     assert not leader_or_reason(shard, "n1", "newer shard record", "went back")
+
+
+def test_recovering_etcd_does_not_pass_over_a_forgotten_removal(new_shard):
+    shard = new_shard().up(standbys=1)
+    shard.run("pause")
+    primary = shard.conninfo("n1")
+    shard.sql(Payments.TABLE)
+    shard.await_archive()
+    shard.run("cluster", "stop", "n2")
+    shard.snapshot("n1", "older")
+    remote = harness.Shard("--config", shard.dir / "n1.toml")
+    removal = ("node", "remove", "n2", "--accept-one-copy")
+    eventually("n2 is removed", lambda: remote.run(*removal, check=False).returncode == 0)
+    shard.await_state("n1", "primary")
+    with repository_away(shard):
+        harness.sql(primary, PAY)
+        crash(shard, "n1")
+    shard.run("cluster", "stop", "etcd")
+    for name in ("n1", "etcd"):
+        shutil.rmtree(shard.dir / name)
+    (shard.dir / "older").rename(shard.dir / "n1")
+
+    def recovers_or_refuses():
+        done = shard.run("recover-etcd", check=False)
+        return done if done.returncode == 0 or "recalls a change of members" in done.stderr else None
+
+    with repository_away(shard):
+        for name in ("etcd", "n1", "n2"):
+            shard.run("cluster", "start", name, check=False)
+        assert eventually("a decision", recovers_or_refuses).returncode != 0
+    shard.run("recover-etcd", "--accept-data-loss")
+    shard.sql(PAY, node=shard.primary())

@@ -130,6 +130,12 @@ void Standing::led_under(std::uint64_t generation) {
   led_generation_ = std::max(led_generation_, generation);
 }
 
+void Standing::recall_members_mark(std::uint64_t epoch) {
+  led_under(epoch);
+  const std::scoped_lock lock(mutex_);
+  members_mark_ = epoch;
+}
+
 bool Standing::informed() const {
   const std::scoped_lock lock(mutex_);
   return allegiance_.may_follow(allegiance_.promised());
@@ -158,7 +164,8 @@ NodeReport Standing::report() {
       .behind = steering_.behind,
       .vitals = vitals_,
       .record_generation = record_generation_,
-      .led_generation = led_generation_};
+      .led_generation = led_generation_,
+      .members_mark = members_mark_};
   report.preparing = preparing_ && in_turn;
   report.withdrawn = withdrawn_;
   report.inheritance = allegiance_.inheritance();

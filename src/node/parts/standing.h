@@ -98,6 +98,7 @@ class Standing {
   void remember(const ShardRecord& record);
   // What a leader knows of etcd shows this node that an older record is not current.
   void led_under(std::uint64_t generation);
+  void recall_members_mark(std::uint64_t epoch);
   [[nodiscard]] bool informed() const;
   [[nodiscard]] bool may_follow(Timeline timeline) const;
   [[nodiscard]] NodeReport report();
@@ -176,6 +177,7 @@ class Standing {
   std::optional<Reservation> reservation_;
   std::uint64_t record_generation_ = 0;
   std::uint64_t led_generation_ = 0;
+  std::uint64_t members_mark_ = 0;
   bool closed_ = false;
   Vitals vitals_;
   Steering steering_;

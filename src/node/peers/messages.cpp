@@ -93,6 +93,7 @@ Bytes encode(const NodeReport& report) {
       .put(static_cast<std::uint8_t>(report.gives_notice));
   out_later.put(static_cast<std::uint8_t>(report.notices.size()));
   for (const std::uint64_t notice : report.notices) out_later.put(notice);
+  out_later.put(report.members_mark);
   out.put_sized(later);
   return bytes;
 }
@@ -137,6 +138,7 @@ Result<NodeReport> decode_report(ByteView bytes) {
   report.gives_notice = later.get<std::uint8_t>() != 0;
   for (auto left = later.get<std::uint8_t>(); left > 0 && later.ok(); --left)
     report.notices.insert(later.get<std::uint64_t>());
+  report.members_mark = later.get<std::uint64_t>();
   TRY(finish(in));
   return report;
 }

@@ -195,11 +195,8 @@ Result<ShardRecord> Leader::record_timeline(Lsn started) {
   }
   // A rollback may have left members out, who know nothing of it.
   if (const ShardRecord& claim = victory_.claim;
-      claim.last_rollback() != 0 && claim.last_rollback() == claim.timeline.number) {
-    if (const Result<> marked = store_members_mark(record, config_); !marked)
-      report_warning("notice.unstored", "this machine has no mark of the rollback: {}",
-                     marked.error().message);
-  }
+      claim.last_rollback() != 0 && claim.last_rollback() == claim.timeline.number)
+    store_members_mark(links_, record);
   return record;
 }
 

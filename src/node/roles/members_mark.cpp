@@ -1,6 +1,7 @@
 #include "node/roles/members_mark.h"
 
 #include "base/checksum.h"
+#include "base/logging.h"
 #include "node/roles/saved_mark.h"
 
 namespace tideline {
@@ -14,8 +15,14 @@ Result<Path> path_of(const ShardRecord& record, const Config& config) {
 
 }  // namespace
 
-Result<> store_members_mark(const ShardRecord& changed, const Config& config) {
-  return replace_file(TRY(path_of(changed, config)), kFormat.seal(bytes_of(changed.epoch_start())));
+void store_members_mark(Links& links, const ShardRecord& changed) {
+  links.records.write_copy();  // Or `recover-etcd` could take this folder for an older one.
+  const Result<Path> path = path_of(changed, links.config);
+  const Result<> stored =
+      path ? replace_file(*path, kFormat.seal(bytes_of(changed.epoch_start()))) : fail(path.error());
+  if (!stored)
+    report_warning("notice.unstored", "this machine has no mark of the change of members: {}",
+                   stored.error().message);
 }
 
 std::uint64_t read_members_mark(const ShardRecord& record, const Config& config) {

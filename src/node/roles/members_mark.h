@@ -3,12 +3,13 @@
 // predate it.
 #pragma once
 
-#include "node/config/config.h"
+#include "node/parts/links.h"
 #include "shard/record.h"
 
 namespace tideline {
 
-[[nodiscard]] Result<> store_members_mark(const ShardRecord& changed, const Config& config);
+// A machine that cannot keep it only warns.
+void store_members_mark(Links& links, const ShardRecord& changed);
 
 // Zero if this machine knows of none.
 [[nodiscard]] std::uint64_t read_members_mark(const ShardRecord& record, const Config& config);

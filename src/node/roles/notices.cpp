@@ -128,9 +128,7 @@ void announce_members(Links& links, const ShardRecord& before, const ShardRecord
   const bool outgrows_pair = before.members.size() == 2 && stored.members.size() > 2 && !before.growing;
   const bool has_witnesses = outgrows_pair || may_leave_voters_behind(before, stored);
   if (!has_witnesses && before.members.size() > 2) return;
-  if (const Result<> marked = store_members_mark(stored, links.config); !marked)
-    report_warning("notice.unstored", "this machine has no mark of the change of members: {}",
-                   marked.error().message);
+  store_members_mark(links, stored);
   if (!has_witnesses) return;
   const Names silent = Notice(links, notice_of_epoch(stored), two_of_both(before, stored))
                            .give(TimeLimit(kLongestAnnouncement, stop).token());

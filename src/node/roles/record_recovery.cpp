@@ -18,6 +18,17 @@ Result<std::vector<NodeReport>> ask_everyone(Standing& standing, Links& links, c
   return std::move(answers.reports);
 }
 
+// Otherwise writes may have been saved by members that `known` lacks, or by one of them alone.
+Result<> require_no_forgotten_change(const ShardRecord& known, Reports reports) {
+  const auto witness = std::ranges::max_element(reports, {}, &NodeReport::members_mark);
+  if (witness == reports.end() || witness->members_mark <= known.generation) return {};
+  return fail(ErrorCode::kConflict,
+              "the machine of {0} recalls a change of members, or a rollback, that none of these nodes has, "
+              "so {0} is on an older folder, and later writes may be lost. Nothing was changed; start its "
+              "newest folder or the later members, or add --accept-data-loss",
+              witness->name);
+}
+
 // The revision to replace, unless etcd's record is as new as anything that the members have seen.
 Result<std::int64_t> revision_to_replace(Links& links, const ShardRecord& known, Reports reports) {
   const auto present = links.records.read_unchecked();
@@ -97,7 +108,8 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
         archive.end);
   }
   const bool leaves_out = record.members.size() < known.members.size();
-  const Result<> whole = leaves_out ? require_no_sole_holder(known, probed, archive.history) : Result<>();
+  Result<> whole = require_no_forgotten_change(known, probed);
+  if (whole && leaves_out) whole = require_no_sole_holder(known, probed, archive.history);
   if (!accept_data_loss) TRY(whole);
   probed.push_back(archive.as_report());
   for (const NodeReport& report : probed) record.claimed = std::max(record.claimed, report.promised);
