@@ -43,6 +43,16 @@ bool is_constant(std::string_view expression) {
          value.find_first_not_of(".0123456789") == std::string::npos;
 }
 
+// Other numbers were given by hand. They would use the sequence up, or put it out of step.
+std::string may_be_drawn(const TableShape::Column& column, const std::string& name) {
+  std::string test = fmt::format("{} {} {}", name, column.step.starts_with('-') ? '>' : '<', column.limit);
+  if (column.step != "1" && column.step != "-1") {
+    test += fmt::format(" AND ({}::numeric - (SELECT last_value FROM {})) % {} = 0", name, column.sequence,
+                        column.step);
+  }
+  return test;
+}
+
 class PutBack {
  public:
   PutBack(SqlConnection& present, const Findings& findings, Salvage& salvage)
@@ -125,11 +135,12 @@ class PutBack {
     if (table.files_gone() == 0) return statements;
     for (const auto& [old_name, name] : table.names) {
       const TableShape::Column& column = *table.target().find(&TableShape::Column::name, name);
-      if (column.sequence.empty() || !column.is_integer() || table.converted.contains(old_name)) continue;
-      const std::string last = fmt::format("{}({})", column.counts_down ? "min" : "max", old_name);
+      if (column.step.empty() || !column.is_integer() || table.converted.contains(old_name)) continue;
+      const bool counts_down = column.step.starts_with('-');
+      const std::string last = fmt::format("{}({})", counts_down ? "min" : "max", old_name);
       const std::string if_ahead =
-          fmt::format("{} HAVING {} {} (SELECT last_value FROM {})", found.lost.stored_in, last,
-                      column.counts_down ? "<=" : ">=", column.sequence);
+          fmt::format("{} WHERE {} HAVING {} {} (SELECT last_value FROM {})", found.lost.stored_in,
+                      may_be_drawn(column, old_name), last, counts_down ? "<=" : ">=", column.sequence);
       const std::string unless_given =
           fmt::format(" AND {} NOT IN (SELECT last_value FROM {} WHERE is_called)", last, column.sequence);
       if (table.now && TRY(present_.run(fmt::format("SELECT 1 FROM {}{}", if_ahead, unless_given))).empty())

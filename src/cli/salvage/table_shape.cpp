@@ -32,11 +32,17 @@ Result<> read_inside_of(SqlConnection& session, const std::string& type, TableSh
   return {};
 }
 
-Result<bool> counts_down(SqlConnection& session, const std::string& sequence) {
-  const std::string query =
-      fmt::format("SELECT 1 FROM pg_sequence WHERE seqincrement < 0 AND seqrelid = to_regclass({})",
-                  sql_literal(sequence));
-  return !TRY(session.run(query)).empty();
+Result<> read_sequence_of(SqlConnection& session, TableShape::Column& column) {
+  if (column.sequence.empty()) return {};
+  const std::string query = fmt::format(
+      "SELECT seqincrement, CASE WHEN seqincrement < 0 THEN seqmin ELSE seqmax END"
+      " FROM pg_sequence WHERE seqrelid = to_regclass({})",
+      sql_literal(column.sequence));
+  for (const TextRow& row : TRY(session.run(query))) {
+    column.step = row[0];
+    column.limit = row[1];
+  }
+  return {};
 }
 
 Result<std::vector<TableShape::Column>> read_columns(SqlConnection& session, const std::string& oid) {
@@ -49,7 +55,6 @@ Result<std::vector<TableShape::Column>> read_columns(SqlConnection& session, con
          WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped ORDER BY attnum)",
       kDefault, oid)));
   for (const TextRow& row : rows) {
-    const bool descends = !row[8].empty() && TRY(counts_down(session, row[8]));
     columns.push_back({.name = row[0],
                        .number = row[1],
                        .type = row[2],
@@ -57,9 +62,9 @@ Result<std::vector<TableShape::Column>> read_columns(SqlConnection& session, con
                        .modifier = row[4],
                        .default_value = row[5],
                        .sequence = row[8],
-                       .counts_down = descends,
                        .generated = !row[6].empty(),
                        .needs_value = row[7] == "t" && row[5] == "NULL"});
+    TRY(read_sequence_of(session, columns.back()));
     TRY(read_inside_of(session, row[3], columns.back()));
   }
   return columns;

@@ -20,7 +20,8 @@ struct TableShape {
     std::set<std::string> fields;                      // Of every composite type inside it.
     std::map<std::string, std::uint64_t> conversions;  // So far, by the OID of each table of the family.
     std::string sequence;                              // The one that it owns, if any.
-    bool counts_down = false;
+    std::string step;                                  // Of that sequence.
+    std::string limit;                                 // Where it ends.
     bool generated = false;
     bool needs_value = false;  // An INSERT cannot leave it out.
 
