@@ -176,15 +176,13 @@ def test_each_change_is_applied_once_through_failovers(steady_shard, publisher):
     eventually("no slot is left", lambda: sql(publisher, SLOTS) == [])
 
 
-def cut_first_copy_between_parts(shard, publisher, here):
+def cut_first_copy_between_parts(shard, publisher, here, options=""):
     shard.run("cluster", "stop", "n1")
     shard.run("cluster", "start", "n1", env={"TIDELINE_FAULTS": "subscription.parts_committed=fail@1"})
     shard.primary()
-    sql(
-        publisher, "CREATE TABLE notes (body) AS SELECT rpad(n::text, 999) FROM generate_series(1, 20000) n"
-    )
+    sql(publisher, "CREATE TABLE notes (body) AS SELECT rpad(n::text, 999) FROM generate_series(1, 20000) n")
     shard.sql(here)
-    subscribe(shard, publisher, "")
+    subscribe(shard, publisher, "", options)
 
 
 @pytest.mark.parametrize(
@@ -197,6 +195,21 @@ def test_a_first_copy_goes_on_after_some_parts_were_committed(lone_node, publish
     catch_up(lone_node.conninfo(), publisher)
     assert lone_node.sql("SELECT sync_error_count > 0 FROM pg_stat_subscription_stats") == [(True,)]
     assert lone_node.sql("SELECT count(*), count(DISTINCT body) FROM notes") == [(20000, 20000)]
+
+
+def test_parts_are_not_deleted_through_a_younger_trigger(lone_node, publisher):
+    shard = lone_node
+    cut_first_copy_between_parts(
+        shard, publisher, "CREATE TABLE notes (body text)", "WITH (disable_on_error)"
+    )
+    eventually("it is disabled", lambda: shard.sql("SELECT 1 FROM pg_subscription WHERE NOT subenabled"))
+    shard.sql("""CREATE TABLE own AS SELECT 1 AS id;
+        CREATE FUNCTION weed() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN DELETE FROM public.own; RETURN OLD; END';
+        CREATE TRIGGER weed BEFORE DELETE ON notes FOR EACH ROW EXECUTE FUNCTION weed();
+        ALTER TABLE notes ENABLE ALWAYS TRIGGER weed; ALTER SUBSCRIPTION s ENABLE""")
+    await_error(shard, "only a part")
+    assert shard.sql("TABLE own") == [(1,)]
 
 
 def test_a_table_with_only_some_parts_is_never_taken_for_whole(lone_node, publisher):

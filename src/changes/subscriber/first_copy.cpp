@@ -166,17 +166,19 @@ bool has_other_writers(sql::Runtime& runtime, const sql::Catalog& catalog, const
 }
 
 // Their snapshot is gone, so the rest cannot be added. What anyone else has written is not ours to delete.
-void remove_parts(LocalSession& session, const TableToCopy& copy, const std::set<txn::TransactionId>& parts) {
+void remove_parts(LocalSession& session, const TableToCopy& copy, std::set<txn::TransactionId> parts) {
   const std::string name = quoted_name(copy.name);
   session.begin_applying();
   session.run("LOCK " + name + " IN EXCLUSIVE MODE");
   const sql::CatalogPtr catalog = session.runtime().latest_catalog();
   const sql::Table* table = session.find_table(*catalog, copy.name);
+  // A trigger could keep rows, or delete those of another table.
+  if (table != nullptr && has_replica_triggers(*catalog, *table)) parts.clear();
   if (table == nullptr || has_other_writers(session.runtime(), *catalog, *table, parts)) {
     throw SqlError(sql::sqlstate::kNotInPrerequisiteState, "table {} has only a part of its first copy", name)
         .with_hint("Delete its rows, and it is copied again.");
   }
-  session.as_owner_of(*table, [&] { session.run("DELETE FROM " + name); });
+  if (!parts.empty()) session.as_owner_of(*table, [&] { session.run("DELETE FROM " + name); });
   session.hold_definition();
   session.run("COMMIT");
 }
