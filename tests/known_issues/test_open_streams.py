@@ -55,14 +55,17 @@ def test_an_owner_publishes_several_busy_tables(lone_node):
         lone_node.sql(f"CREATE TABLE {table} (id int); ALTER TABLE {table} OWNER TO books")
     conninfo, done, refusal = lone_node.conninfo(), threading.Event(), None
 
-    def write(order):
-        steps = "".join(f"INSERT INTO {table} VALUES (1); SELECT pg_sleep(0.01);" for table in order)
-        with connect(conninfo, autocommit=True) as session:
+    def write():
+        """Each transaction ends only once the next has written, so some table is always busy."""
+        with connect(conninfo) as session, connect(conninfo) as former:
+            tables = itertools.cycle("abc")
             while not done.is_set():
-                session.execute(steps)
+                session.execute(f"INSERT INTO {next(tables)} VALUES (1)")
+                former.commit()
+                session, former = former, session
 
-    with ThreadPoolExecutor(6) as writers:
-        writers.map(write, itertools.permutations("abc"))
+    with ThreadPoolExecutor(1) as writers:
+        writers.submit(write)
         try:
             eventually("they write", lambda: lone_node.sql("SELECT 1 FROM a OFFSET 30"))
             with connect(conninfo, user="books", password="dummy") as owner:
