@@ -42,3 +42,13 @@ The expected failures named here are in `tests/known_issues/`. Each passes on 0.
 
 Repeated on a loaded machine, `test_a_snapshot_passes_over_*` and `test_standbys_learn_from_*` each failed once in twenty runs. The primary had stored one more
 record after the snapshot, so the standbys saw for themselves that etcd went back, and rightly refused in other words. `snapshot_etcd` now waits until the record names every member's process.
+
+## Streams, salvage and the past
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_a_table_with_only_some_parts_*` | The table has a row of its own | As strict. The old case now heals, and has its own test |
+| `test_an_action_of_a_lower_publication_*` | One more Relation message | As strict. PostgreSQL 18 and 0.5.0 both follow such a stream |
+| `test_so_does_one_that_loses_*`, `test_a_first_copy_ends_though_*` | One more case | Stricter |
+| Former expected failures of copies, partitions' keys, publishers, salvage, clocks and the past | Moved to `tests/cluster` | As strict or stricter |
+| `test_an_owner_publishes_several_busy_tables` | New, and expected to fail | Its writers could by chance all be idle. Their transactions now overlap |
