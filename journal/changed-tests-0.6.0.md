@@ -38,6 +38,7 @@ The expected failures named here are in `tests/known_issues/`. Each passes on 0.
 | `test_damage_before_the_last_flush_is_noticed_after_a_reboot`, `test_a_single_node_notices_damage_to_its_last_flush` | Give the operator's word if asked | As strict: the wait for the marks cannot pass them, only damage can. The first one's failure was reproduced with a pause of 2 or 4 s after the payment. The log then opens whole, the node asks for the word, and only then finds a damaged page. Without a pause it found the damage at once, in 12 of 12 runs |
 | `test_the_repository_shows_a_newcomer_*` | Removes the marks | As strict. Otherwise the mark would answer in place of the repository |
 | `test_a_forgotten_newcomer_stops_an_election_*` | Removes the marks | The expected failure is narrower. Its old case passes, as `test_so_does_the_primarys_machine_while_the_repository_is_away` |
+| `MemoryTest.*` on settings, `TriggerTest.EndlessTriggersMeetALimit` | Sixty distinct settings; `transaction_timeout` in place of `statement_timeout` | As strict. One setting no longer keeps its old values, and PostgreSQL too leaves deferred work untimed |
 | All others | Only add tests or assertions | Stricter |
 
 Repeated on a loaded machine, `test_a_snapshot_passes_over_*` and `test_standbys_learn_from_*` each failed once in twenty runs. The primary had stored one more
