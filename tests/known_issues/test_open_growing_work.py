@@ -37,6 +37,6 @@ def test_the_work_of_a_sliding_frame_is_linear(lone_node):
     query = """SELECT sum(round(n, n % 2)) OVER (ORDER BY n ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)
         FROM generate_series(1, {}) n"""
     with connect(lone_node.conninfo(), autocommit=True) as session:
-        few, many = (ticks_of(lone_node, session, query.format(rows)) for rows in (1000, 8000))
+        few, many = (ticks_of(lone_node, session, query.format(rows)) for rows in (4000, 32000))
     with shows_the_bug():
-        assert many / 8000 <= 2 * few / 1000
+        assert many / 32000 <= 2 * few / 4000
