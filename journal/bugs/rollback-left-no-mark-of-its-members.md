@@ -12,4 +12,4 @@
 
 **Cost.** One small file.
 
-**Also tried.** A removal without a primary stores no mark either. A reading took that for harmless, which was wrong: the later check of the elections showed it as a bug of its own.
+**Also tried.** A removal without a primary stores no mark either. One reading took that for harmless, and another did not. The command refused the only attempt, on a pair. Larger shards were not tried, so it is a known issue.
