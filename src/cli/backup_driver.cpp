@@ -33,8 +33,8 @@ class BackupDriver {
   BackupDriver(const ShardLink& link, repo::BackupRequest request)
       : link_(link), request_(std::move(request)) {}
 
-  Result<std::string> run(Member node) {
-    TRY(start_on(node));
+  Result<std::string> run(const Member& chosen, bool was_named) {
+    Member node = TRY(begin(chosen, was_named));
     while (true) {
       const auto ended = follow(node);
       line_.clear();
@@ -72,6 +72,16 @@ class BackupDriver {
     std::erase(request.helpers, node.name);
     TRY(call(node, "backup.start", Json::parse(request.to_json())));
     return {};
+  }
+
+  // The chosen node may have stopped serving since the survey, as in a switchover.
+  Result<Member> begin(const Member& chosen, bool was_named) {
+    const Result<> started = start_on(chosen);
+    if (started) return chosen;
+    if (!was_named && started.error().code == ErrorCode::kUnavailable) {
+      if (auto next = find_successor(patience_.deadline_after_interruption(now(), false))) return *next;
+    }
+    return fail(started.error());
   }
 
   // Gives the primary, if that agrees. No id is used in both repositories, where it would name two backups.
@@ -193,7 +203,7 @@ Result<std::string> drive_backup(const ShardLink& link, repo::BackupRequest requ
     request.helpers = backup_helpers(*survey.record, node->member.name);
   // The node asks for this again, with proof.
   request.at_least = TRY(survey.require_primary())->position("saved_lsn");
-  return BackupDriver(link, std::move(request)).run(node->member);
+  return BackupDriver(link, std::move(request)).run(node->member, !from.empty());
 }
 
 }  // namespace tideline::cli

@@ -26,6 +26,7 @@
 #include "node/watches/page_check.h"
 #include "node/watches/self_check.h"
 #include "repo/restore/restore.h"
+#include "runtime/fault.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 
@@ -198,6 +199,7 @@ class RunningNode final : public Node {
   }
 
   Result<> start_backup(const repo::BackupRequest& request) override {
+    if (!fault_point("backup.asked")) return fail(not_serving());
     return with_backups([&](repo::BackupRunner& backups) { return backups.start(request); });
   }
   Result<> start_backup_in_second(const repo::BackupRequest& request) override {

@@ -1,6 +1,7 @@
 """Backup and restore through the real program, with real crashes."""
 
 import json
+import os
 import re
 import secrets
 import shutil
@@ -335,3 +336,11 @@ def test_a_standby_verifies_on_schedule(new_shard, folder):
     shard.sql("INSERT INTO payments VALUES (1, 1)")
     eventually("it fails", lambda: "A verification failed at" in " ".join(shard.status()["problems"]))
     assert "verify.started" not in (shard.dir / f"{shard.primary()}.log").read_text()
+
+
+def test_a_backup_begins_though_its_chosen_node_has_just_stopped_serving(lone_node):
+    lone_node.run("cluster", "stop", "n1")
+    lone_node.run("cluster", "start", "n1", env=os.environ | {"TIDELINE_FAULTS": "backup.asked=fail@1"})
+    lone_node.await_state("n1", "primary")
+    taken = lone_node.json("backup", "create")["id"]
+    assert [(each["id"], each["state"]) for each in lone_node.json("backup", "list")] == [(taken, "complete")]
