@@ -12,6 +12,8 @@ That first left `--repo` and `--from-repo` out, on the wrong claim that they cou
 
 The outside check of the operator's tools found two more ways past the comparison: a restore point's name that only the other had seen used again, and a repository that was mounted at another path. Both are now refused.
 
+The test of those fixes found that, with `--repo`, one of two repositories that have one URL at different services took itself for the other. It now warns that it could not ask.
+
 Refusing whenever the other cannot be reached was not chosen: that is the very day for which the second is kept.
 
 **What no restore can know.** Take two runs. In one, the shard dies for good at some moment. In the other, its repository is copied or cut off at that moment, and the shard goes on. The repository's objects are the same in both. A restore that can reach nothing else must succeed in the first run, and so does in the second. If a known other repository does not answer, the plan says so.

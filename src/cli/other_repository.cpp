@@ -65,6 +65,9 @@ Result<OtherLog> look_into_pinned(Config config, repo::Repository& own, const re
   TRY(own.connect(interruption()));
   for (const repo::Pin& pin : TRY(repo::list_pins(own, interruption()))) {
     config.repo = pin.url_of_other();
+    if (config.repo == own.url()) {  // These settings would lead back to this one.
+      return OtherLog{"its twin " + config.repo, fail(ErrorCode::kUnavailable, "it is at another service")};
+    }
     if (!config.repo.empty()) return look_into(config, own, target);
   }
   return OtherLog();

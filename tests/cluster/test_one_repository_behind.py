@@ -95,6 +95,9 @@ def test_two_repositories_with_one_url_keep_their_own_counts(new_shard, folder):
         for which in ([], ["--second"]):
             shard.run("restore", "--dry-run", *which)
         shard.down()
+        access = [f"--set={each}" for each in settings if each.startswith("s3_")]
+        alone = tideline("restore", "--dry-run", "--json", "--repo", url, *access)
+        assert "may know of later commits" in str(json.loads(alone.stdout)["warnings"])
 
 
 def test_a_restore_does_not_end_where_the_other_repository_goes_on(new_shard, folder):
