@@ -53,3 +53,16 @@ record after the snapshot, so the standbys saw for themselves that etcd went bac
 | `test_so_does_one_that_loses_*`, `test_a_first_copy_ends_though_*` | One more case | Stricter |
 | Former expected failures of copies, partitions' keys, publishers, salvage, clocks and the past | Moved to `tests/cluster` | As strict or stricter |
 | `test_an_owner_publishes_several_busy_tables` | New, and expected to fail | Its writers could by chance all be idle. Their transactions now overlap |
+
+## The later fixes to repositories
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_an_encrypted_repository_has_no_plain_reports` | A finding must be sealed, where it had to be plain | Stricter. `test_findings_across_releases.py` still requires that the expiry of 0.5.0 spares the sound backup |
+| `test_removing_the_second_early_leaves_no_gap` | Became `test_former_second.py`, which expects a wait | As strict about the gap, and it restores rows. The old test also wanted archiving to go on, but the node has no settings with which to read the former second |
+| `test_a_backup_by_hand_goes_to_the_second_*` | Allows a wait first | **Weaker about the wait,** which is five minutes by default. Stricter about the result, which must restore and reach the first |
+| `test_a_pinned_backup_restores_with_its_pinned_log` | Later log expires, and `status` is checked | Stricter |
+| `test_a_restore_with_nothing_but_an_old_copy_*` | Removes the original | As strict, and now true to its name |
+| `mirror_test`, `test_the_last_release_heeds_damage_*` | Follow an interface, or share a function | As strict |
+
+The arguments that no reader can tell a lone old copy, a forged plain finding or a release by 0.5.0 from its honest twin hold, by reading.

@@ -6,8 +6,12 @@
 
 **Cause.** The shard follows a value on which all members' files newly agree. It did not ask whether any file had changed.
 
-**Fix.** The stored settings name the members whose files had a value of the schedule. If none of them is left, the shard keeps that value.
+**First fix.** The stored settings named the members whose files had a value other than the default. If none of them was left, the shard kept that value. That missed a new machine under an old name, and an agreed default. The test of that fix found that it also ignored new files that kept *more*, and said nothing, so expiry took backups that every file asked for.
 
-**Test.** `ShardSettings.ReplacingEveryMemberIsNoEdit`.
+**Fix.** Each data folder has a random id, and the stored settings note it with that member's schedule. A change is an edit only if some member had another value beside the same folder. Otherwise the files count as differing: `status` names them, and expiry keeps the most that either side asks for. A value that does not bear on expiry, such as `backup_at`, is followed unless it is the default.
 
-**Cost.** A new member may add a version of the settings. Nothing is noted for a default, and a new machine under an old member's name still passes for that member.
+A member's incarnation could not serve as the id, since each restart changes it.
+
+**Test.** `test_new_machines_under_the_old_names_do_not_lower_the_retention`, and in `ShardSettings`: `ReplacingEveryMemberIsNoEdit`, `ANewMachineUnderAnOldNameIsNoEdit` and `NewMembersMayKeepMoreAndTurnTheScheduleOn`.
+
+**Cost.** A new folder adds a version of the settings. An operator who changes the retention only by replacing machines must confirm it with `settings set`. A node that still runs 0.5.0 tells no id, so it goes by its name.

@@ -1,5 +1,6 @@
 """Settings that govern the shard belong to the shard, and not to one node's file."""
 
+import shutil
 import subprocess
 
 import pytest
@@ -37,6 +38,25 @@ def test_one_old_file_expires_nothing(new_shard):
     eventually("n2 has expired", lambda: "backup.expired" in log.read_text())
     assert complete(shard) >= before
     eventually("status names the file", lambda: "The file of n2" in " ".join(shard.status()["problems"]))
+
+
+def test_new_machines_under_the_old_names_do_not_lower_the_retention(new_shard):
+    shard = new_shard().up(standbys=1, settings=[STEADY])
+    eventually("the files have agreed", lambda: setting(shard, "backup_keep")["shard"] == "7")
+    for node in ("n2", "n1"):
+        shard.run("cluster", "stop", node)
+        shutil.rmtree(shard.dir / node)
+        shard.run("cluster", "start", node, "--set=backup_keep=2")
+        shard.await_state(node, "standby")
+        shard.await_sync_set(node)
+        shard.run("switchover", "--to", node)
+    shard.await_state("n2", "standby")
+    shard.run("settings", "set", "max_connections=77")  # The primary reads every file first.
+    assert setting(shard, "backup_keep")["shard"] == "7"
+    restart(shard, "n2", "backup_keep=3")
+    shard.run("cluster", "stop", "n1")
+    shard.run("cluster", "start", "n1", "--set=backup_keep=3")
+    eventually("an edit counts", lambda: setting(shard, "backup_keep")["shard"] == "3")
 
 
 def test_a_schedule_needs_no_restart_and_outlives_the_shard(shard, new_shard):

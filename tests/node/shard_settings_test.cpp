@@ -49,6 +49,30 @@ TEST(ShardSettings, ReplacingEveryMemberIsNoEdit) {
   }
 }
 
+TEST(ShardSettings, ANewMachineUnderAnOldNameIsNoEdit) {
+  const auto on = [](const char* folder, int count) {
+    MemberFiles files = keeping({count});
+    files.folders["m0"] = folder;
+    return files;
+  };
+  for (const int agreed : {84, 7}) {
+    StoredSettings shard = follow_files({}, on("old", agreed));
+    EXPECT_EQ(kept(shard, on("new", 2)), agreed);
+    EXPECT_EQ(follow_files(shard, on("new", 2)), shard);
+    shard = must(with_changes(shard, {{"backup_keep", "30"}}));
+    EXPECT_EQ(kept(shard, on("new", 2)), 30);
+    EXPECT_EQ(kept(shard, on("new", 3)), 3);
+  }
+}
+
+TEST(ShardSettings, NewMembersMayKeepMoreAndTurnTheScheduleOn) {
+  StoredSettings shard = follow_files({}, keeping({12, 12}));
+  const SettingValues newer = file({{"backup_keep", "84"}, {"backup_at", "02:30"}});
+  EXPECT_EQ(kept(shard, {.known = {{"new", newer}}}), 84);
+  EXPECT_EQ(shard.values.at("backup_at"), "02:30");
+  EXPECT_THAT(overruled(shard, newer), ElementsAre(Pair("backup_keep", "84")));
+}
+
 TEST(ShardSettings, OneOldFileDoesNotLowerTheRetention) {
   StoredSettings shard;
   EXPECT_EQ(kept(shard, keeping({100, 100, 100})), 100);

@@ -23,31 +23,72 @@ std::string key_for(const std::string& node, const std::string& key) { return no
 // In `files` too: that a command gave the value, which may equal theirs. No node has such a name.
 std::string key_of_command(const std::string& key) { return key_for("(set)", key); }
 
-// For the schedule, those keys name the members whose files had the agreed value, unless that is the default.
-// Where all of them have been replaced, nobody has edited a file.
-bool all_holders_have_left(const SettingValues& noted, const std::string& key, const MemberFiles& files) {
-  const auto is_holder = [&](const auto& member) { return noted.contains(key_for(member.first, key)); };
-  const auto names_a_holder = [&](const auto& entry) {
-    return entry.first.ends_with(key_for("", key)) && entry.first != key_of_command(key);
-  };
-  return is_of_schedule(key) && std::ranges::any_of(noted, names_a_holder) &&
-         std::ranges::none_of(files.known, is_holder);
+// In `files` too: the id of the data folder beside which a member's file was noted.
+std::string key_of_folder(const std::string& node) { return key_for(node, "(folder)"); }
+
+std::string folder_of(const std::string& node, const MemberFiles& files) {
+  const auto found = files.folders.find(node);
+  return found == files.folders.end() ? "" : found->second;
 }
 
-// All files now agree on `value`, and did not before.
+// A new machine may have an old member's name. 0.5.0 tells no id.
+bool is_noted(const SettingValues& noted, const std::string& node, const MemberFiles& files) {
+  return files.known.contains(node) &&
+         (has(noted, key_of_folder(node), folder_of(node, files)) || has(noted, key_of_folder(node), ""));
+}
+
+// Whether every member came with the value that all files now have, so that nobody has edited one.
+bool came_with_members(const SettingValues& noted, const std::string& key, const std::string& value,
+                       const MemberFiles& files) {
+  const auto names_a_member = [](const auto& entry) { return entry.first.ends_with(key_of_folder("")); };
+  const auto had_another = [&](const auto& member) {
+    return is_noted(noted, member.first, files) && !has(noted, key_for(member.first, key), value);
+  };
+  return std::ranges::any_of(noted, names_a_member) && std::ranges::none_of(files.known, had_another);
+}
+
+bool bears_on_expiry(const std::string& key) {
+  return key.contains("_keep") || key == "backup_interval" || key == "backup_grace_intervals";
+}
+
+// All files agree on `value`, which is not what they last agreed on.
 void follow_change(StoredSettings& shard, const std::string& key, const std::string& value, bool is_default,
                    const MemberFiles& files) {
-  bool edited = shard.files.contains(key) && !all_holders_have_left(shard.files, key, files);
-  // A file that has lost a line shows the default. That is no edit of a value that a command gave.
-  if (edited && is_of_schedule(key) && is_default)
-    edited = has(shard.values, key, shard.files[key]) && !shard.files.contains(key_of_command(key));
+  bool edited = shard.files.contains(key);
+  if (edited && is_of_schedule(key)) {
+    // Those files may be older or newer. They stay overruled(), so expiry heeds both values.
+    if ((is_default || bears_on_expiry(key)) && came_with_members(shard.files, key, value, files) &&
+        !has(shard.values, key, value))
+      return;
+    // A file that has lost a line shows the default. That is no edit of a value that a command gave.
+    if (is_default)
+      edited = has(shard.values, key, shard.files[key]) && !shard.files.contains(key_of_command(key));
+  }
   shard.files[key] = value;
-  if (edited) shard.values.erase(key);
-  if (!is_of_schedule(key)) return;
-  shard.values.try_emplace(key, value);
-  std::erase_if(shard.files, [&](const auto& entry) {
-    return entry.first.ends_with(key_for("", key)) && (edited || entry.first != key_of_command(key));
+  if (edited) {
+    shard.values.erase(key);
+    shard.files.erase(key_of_command(key));
+  }
+  if (is_of_schedule(key)) shard.values.try_emplace(key, value);
+}
+
+// Notes each member's schedule as it came, or as all files last agreed on it once its own has had that.
+void note_members(SettingValues& noted, const MemberFiles& files) {
+  std::erase_if(noted, [&, before = noted](const auto& entry) {
+    const std::size_t dot = entry.first.rfind('.');
+    if (dot == std::string::npos) return false;
+    const std::string node = entry.first.substr(0, dot);
+    const std::string key = entry.first.substr(dot + 1);
+    return (is_of_schedule(key) || entry.first == key_of_folder(node)) &&
+           entry.first != key_of_command(key) && !is_noted(before, node, files);
   });
+  for (const auto& [node, file] : files.known) {
+    noted[key_of_folder(node)] = folder_of(node, files);
+    for (const auto& [key, value] : file) {
+      if (is_of_schedule(key) && (has(noted, key, value) || !noted.contains(key_for(node, key))))
+        noted[key_for(node, key)] = value;
+    }
+  }
 }
 
 // The log's buffer is rounded up. The rest of a node takes some too.
@@ -104,9 +145,8 @@ StoredSettings follow_files(StoredSettings shard, const MemberFiles& files) {
     const auto agrees = [&](const auto& member) { return has(member.second, key, value); };
     if (!std::ranges::all_of(files.known, agrees)) continue;
     if (!has(shard.files, key, value)) follow_change(shard, key, value, has(defaults, key, value), files);
-    if (!is_of_schedule(key) || has(defaults, key, value)) continue;
-    for (const auto& [node, file] : files.known) shard.files[key_for(node, key)] = value;
   }
+  note_members(shard.files, files);
   return shard;
 }
 
@@ -116,11 +156,14 @@ Result<StoredSettings> with_changes(StoredSettings shard, const SettingChanges& 
     TRY(trial.set_shared(key, value.value_or(trial.shared_values()[key])));
     shard.values.erase(key);
     if (value) shard.values[key] = trial.shared_values().at(key);
+    if (value && is_of_schedule(key)) {
+      shard.files[key_of_command(key)] = shard.values[key];
+      continue;
+    }
     // Else an earlier edit of one file would pass for a later one; see values_at_start().
-    if (!value || !is_of_schedule(key)) shard.files.erase(key);
+    shard.files.erase(key);
     const std::string of_any_node = key_for("", key);
     std::erase_if(shard.files, [&](const auto& entry) { return entry.first.ends_with(of_any_node); });
-    if (value && is_of_schedule(key)) shard.files[key_of_command(key)] = shard.values[key];
   }
   return shard;
 }

@@ -17,6 +17,7 @@ using repo::StoredSettings;
 struct MemberFiles {
   std::map<std::string, SettingValues> known;
   std::vector<std::string> silent;
+  std::map<std::string, std::string> folders;  // The id of each one's data folder.
 };
 
 // A key without a value goes back to what the files say.

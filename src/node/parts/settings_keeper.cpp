@@ -13,6 +13,8 @@ namespace {
 constexpr Format kCopyFormat{"TLSHSETS", 1};
 constexpr Duration kGap = 2s;
 constexpr Duration kGapBetweenLooks = 1min;
+// Among the files' values of a node's copy, and among the values of its answer.
+constexpr const char* kFolderKey = "(folder)";
 
 StoredSettings read_copy(const Path& data_dir) {
   const Bytes sealed = read_file(data_dir / data_folder::kShardSettings).value_or(Bytes());
@@ -52,7 +54,9 @@ Result<> keep_shard_settings(repo::Repository& repository, const Path& data_dir)
 }
 
 SettingsKeeper::SettingsKeeper(const Config& config)
-    : config_(config), copy_(read_copy(config.data_dir)), shard_(copy_), file_(config.file_values) {}
+    : config_(config), copy_(read_copy(config.data_dir)), shard_(copy_), file_(config.file_values) {
+  shard_.files.erase(kFolderKey);
+}
 
 Config SettingsKeeper::current() const { return with_values(config_, view().running); }
 
@@ -78,7 +82,19 @@ void SettingsKeeper::reload(const Config& from_file) {
 
 Result<Bytes> SettingsKeeper::answer(ByteView told) {
   accept(TRY(StoredSettings::from_json(told)));
-  return StoredSettings{.files = view().file}.to_json();
+  return StoredSettings{.values = {{kFolderKey, folder_id()}}, .files = view().file}.to_json();
+}
+
+std::string SettingsKeeper::folder_id() {
+  const std::scoped_lock copying(copying_);
+  if (!copy_.files.contains(kFolderKey)) store_copy(copy_);
+  return copy_.files.contains(kFolderKey) ? copy_.files.at(kFolderKey) : "";
+}
+
+void SettingsKeeper::store_copy(StoredSettings copy) {
+  copy.files[kFolderKey] =
+      copy_.files.contains(kFolderKey) ? copy_.files.at(kFolderKey) : fmt::format("{:x}", random_id());
+  if (copy_ != copy && write_copy(config_.data_dir, copy)) copy_ = std::move(copy);
 }
 
 void SettingsKeeper::accept(const StoredSettings& shard) {
@@ -92,7 +108,7 @@ void SettingsKeeper::accept(const StoredSettings& shard) {
     }
     shard_ = shard;
   }
-  if (copy_ != shard && write_copy(config_.data_dir, shard)) copy_ = shard;
+  store_copy(shard);
 }
 
 SettingsKeeper::Lead::Lead(Links& links, History history)
@@ -140,15 +156,17 @@ MemberFiles SettingsKeeper::Lead::exchange(const std::stop_token& stop) {
   const std::vector<Member> members = links_.records.known()->members;
   const SettingsView own = links_.settings.view();
   MemberFiles files{.known = {{links_.config.name, own.file}}};
+  files.folders[links_.config.name] = links_.settings.folder_id();
   Mutex mutex;
   (void)parallel_for("settings-ask", members.size(), members.size(), [&](std::size_t index) -> Result<> {
     if (members[index].name == links_.config.name) return {};
     const auto reply = links_.peers->call(members[index], Request::kSettings, own.shard.to_json(),
                                           now() + links_.config.failover_timeout, stop);
-    const auto theirs = reply ? StoredSettings::from_json(*reply) : fail(reply.error());
+    auto theirs = reply ? StoredSettings::from_json(*reply) : fail(reply.error());
     const std::scoped_lock lock(mutex);
     if (theirs) {
       files.known[members[index].name] = theirs->files;
+      files.folders[members[index].name] = theirs->values[kFolderKey];
     } else {
       files.silent.push_back(members[index].name);
     }

@@ -52,6 +52,9 @@ class SettingsKeeper {
 
  private:
   void accept(const StoredSettings& shard);
+  // Random, and kept with the copy. Empty while it cannot be stored.
+  std::string folder_id();
+  void store_copy(StoredSettings copy);  // Under copying_.
 
   const Config& config_;
   Mutex copying_;        // Taken first.
