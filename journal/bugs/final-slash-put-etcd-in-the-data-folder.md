@@ -10,4 +10,7 @@
 
 **Test.** The two tests of etcd in `test_slips_in_settings.py`, one of which starts from 0.5.0. The failed rename and the refusal have none.
 
-**Cost.** To go back to 0.5.0, remove the slash first. At a mount point, older data stays inside.
+**Cost.** To go back to 0.5.0, remove the slash first. At a mount point, older data stays inside. On a new machine, `serve-etcd` refuses if it cannot write the folder above.
+
+**The fix could kill a member,** as its check found. A second `serve-etcd` renamed the folder of the etcd that 0.5.0 had started. It now first takes the lock that etcd holds on its store.
+`test_the_data_of_a_running_etcd_is_not_moved` shows that.

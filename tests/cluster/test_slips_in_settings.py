@@ -40,6 +40,16 @@ def test_etcd_moves_out_of_the_folder_in_which_the_last_release_put_it(folder, s
     eventually("it has kept its data", lambda: shard.started_in_etcd("n3") == 3)
 
 
+def test_the_data_of_a_running_etcd_is_not_moved(folder, spawn, monkeypatch):
+    monkeypatch.setattr(Machines, "await_etcd", lambda *_: None)
+    with running_release("0.5.0"):
+        shard = start_with_a_final_slash_on_n3(folder, spawn)
+    eventually("its etcd runs", lambda: list(shard.data("n3").glob(".etcd/member/wal/*.wal")))
+    second = tideline("serve-etcd", "--config", shard.home / "n3/etc/node.toml", check=False)
+    assert second.returncode != 0 and "another process holds" in second.stderr
+    assert (shard.data("n3") / ".etcd/member").exists()
+
+
 @pytest.mark.parametrize("token", ["a" * 32 + " \n", "A" * 64 + "\nBB==\n", "a" * 32 + "%41"])
 def test_a_reload_refuses_a_token_that_nobody_can_send(lone_node, token):
     file, log = lone_node.dir / "secrets/admin_token", lone_node.dir / "n1.log"

@@ -33,6 +33,8 @@ Result<> move_etcd_out_of_data_dir(const Config& config) {
     return fail(ErrorCode::kConflict, "both {} and {} hold data of etcd; delete the older", from.string(),
                 to.string());
   }
+  // A running etcd holds this lock, and would not survive the move.
+  if (const Result<File> store = File::open(from / "member/snap/db")) TRY(store->lock());
   if (const Result<> moved = rename_file(from, to); !moved) {
     report_warning("etcd.not_moved", "keep {} whenever you empty the data folder: {}", from.string(),
                    moved.error().message);
