@@ -39,6 +39,8 @@ The expected failures named here are in `tests/known_issues/`. Each passes on 0.
 | `test_the_repository_shows_a_newcomer_*` | Removes the marks | As strict. Otherwise the mark would answer in place of the repository |
 | `test_a_forgotten_newcomer_stops_an_election_*` | Removes the marks | The expected failure is narrower. Its old case passes, as `test_so_does_the_primarys_machine_while_the_repository_is_away` |
 | `MemoryTest.*` on settings, `TriggerTest.EndlessTriggersMeetALimit` | Sixty distinct settings; `transaction_timeout` in place of `statement_timeout` | As strict. One setting no longer keeps its old values, and PostgreSQL too leaves deferred work untimed |
+| `test_large_packets.py`, `Reuse::copy_node` | Share their set-up; copy file by file | As strict |
+| `test_the_oldest_release_refuses_a_newer_backup_or_serves_it` | Its backup is of 0.4.0, since one of 0.6.0 no longer shows the bug | The same assertion. No test now has 0.2.1 refuse a backup of 0.6.0 |
 | All others | Only add tests or assertions | Stricter |
 
 Repeated on a loaded machine, `test_a_snapshot_passes_over_*` and `test_standbys_learn_from_*` each failed once in twenty runs. The primary had stored one more

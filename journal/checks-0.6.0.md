@@ -18,6 +18,25 @@ The outside scripts for the bugs of all releases ran once on `402c6097`. Of 390,
 | `dry-run-misses-read-only-file` | The run gave its user a folder of marks that it could not write. With the default folder, the dry run and the real one agreed |
 | Six for a shard of 2 TiB | Their tools build only with 0.4.0 |
 
+Those of rows 144 to 244 and 250 ran again on `54f4feda`, and 169 of 173 were right. Those of the losses, rows 144 to 174, then ran twice more, and 45 of 47 were right each time.
+
+| Not right | Why |
+|---|---|
+| `asyncpg_cannot_send_nested_rows` | An open bug |
+| `slot_without_its_log_passes_for_sound`, `added_node_leads_without_second_repository`, `old_command_expires_kept_backup` | As above |
+
+Nine scripts were carried over: those three, and the six others above whose set-up failed. All were right in one run on `5fa31af9`.
+Only three of the copies were seen to fail on the release that had their bug: those of the slot, the catch-up and the foreign page. The short listing had failed its set-up because end marks are now written under load.
+
+## New seeds
+
+All ran on `365a9121`.
+
+| What | Seeds | Failed |
+|---|--:|---|
+| The SQL generators, two half hours side by side | 20 | Two tests: [a failed write returned rows](bugs/a-failed-write-returned-rows.md), and PostgreSQL [locks a parent at a second update](../docs/schema-changes.md). The second difference stays |
+| The simulation: usual acts, rivals, on demand | 174, 511, 258 | None. A run of rollbacks was stopped to free the machine, and gave no result |
+
 ## Tests that failed on the way
 
 | Test | Cause |
@@ -32,3 +51,6 @@ The outside scripts for the bugs of all releases ran once on `402c6097`. Of 390,
 | `TwoRepositories.TheSecondMayBeUnderObjectLock`, once | [Probably MinIO's start](bugs/a-test-of-object-lock-failed-once.md) |
 | A test of removals, and one of the collector under the thread sanitizer | [The tests' own chance](bugs/two-tests-depended-on-chance.md) |
 | `Simulation.KeepsWhatThePolicySaysForTwoYears` | A backup that outlives the log now has two marks. The check counts both |
+| `Simulation.KeepsThePromisesWhilePagesAreAbsent`, on one build | [A bug of the resync](bugs/a-resync-trusted-log-in-memory.md) |
+| `Reuse.OfANewerStateFetchesOnlyTheSlicesThatChanged`, once | Probably its copy of a running node, which ended at a renamed file. Eighteen more runs did not repeat it. It now copies file by file |
+| `test_damage_before_the_last_flush_is_noticed_after_a_reboot`, once | After a pause, a node without its marks asks for the operator's word before it meets the damage. The test now gives that word |

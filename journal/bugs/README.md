@@ -9,6 +9,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A barred node was removed with the only other copy](a-barred-node-left-with-the-second-copy.md)
 - [A row that a batch handed back had another partition's `tableoid`](a-batch-gave-a-row-another-tableoid.md)
 - [A check kept the old default of an argument](a-check-kept-an-old-default-argument.md)
+- [A clone copied a standby's wrong pages](a-clone-copied-a-wrong-standby.md)
 - [`pause` or `node bar` made an old record look current](a-command-made-an-old-record-current.md)
 - [A commit without a time passed for a forked log](a-commit-without-a-time-passed-for-a-fork.md)
 - [A copy of a shard could take over the second repository](a-copy-took-the-second.md)
@@ -19,7 +20,10 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A deferred replica trigger stopped a truncation](a-deferred-replica-trigger-stopped-a-truncation.md)
 - [A `DO` ended the transaction of a procedure in SQL](a-do-ended-a-procedure-in-sql.md)
 - [A failed rollback left a primary that could not write to etcd without clients](a-failed-rollback-stranded-the-primary.md)
+- [A write that failed had returned rows](a-failed-write-returned-rows.md)
+- [A failover between the parts of a first copy stopped it](a-failover-between-parts-stopped-a-first-copy.md)
 - [A far standby added up to 32 seconds to a failover](a-far-standby-slowed-a-failover.md)
+- [A filtered commit silenced its stream](a-filtered-commit-silenced-its-stream.md)
 - [A finished call to a folder counted as abandoned](a-finished-call-counted-as-abandoned.md)
 - [A first copy hung the PostgreSQL that it moved from](a-first-copy-hung-its-publisher.md)
 - [A first copy needed the right to every column](a-first-copy-needed-every-column.md)
@@ -31,9 +35,12 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A generated column was filled from the previous row](a-generated-column-read-the-previous-row.md)
 - [A procedure that had committed got an error that invites a retry](a-half-committed-call-invited-a-retry.md)
 - [`WHEN OTHERS` caught the engine's own refusal](a-handler-caught-the-engines-refusal.md)
+- [A first copy that began again fired a younger trigger](a-healing-copy-fired-a-younger-trigger.md)
 - [A helper of a backup sometimes got no share](a-helper-without-a-share.md)
 - [A huge commit's triggers stopped a subscription](a-huge-commits-triggers-stopped-a-subscription.md)
+- [A joined update outgrew memory](a-joined-update-outgrew-memory.md)
 - [A kept backup of an abandoned history still failed verification](a-kept-backup-still-failed-verification.md)
+- [A key that cannot delete left its leases standing](a-key-without-delete-left-leases.md)
 - [A change without a key took a row that differed in trailing spaces](a-keyless-change-ignored-trailing-spaces.md)
 - [A foreign key's action on partitions deleted children, or gave them to another parent](a-keys-action-went-wrong-on-partitions.md)
 - [A publisher's lagging standby hid a slot that had moved on](a-lagging-standby-hid-a-moved-slot.md)
@@ -42,6 +49,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A region that was left out acknowledged writes](a-left-out-region-took-writes.md)
 - [An accepted loss or a restore forgot younger slots](a-loss-or-a-restore-forgot-younger-slots.md)
 - [A lost answer stops PostgreSQL's first copy](a-lost-answer-stops-postgresqls-first-copy.md)
+- [A single node whose marks were gone led on an older folder](a-missing-mark-passed-for-none.md)
 - [A mistyped `backup verify --to-name` condemned all incrementals](a-mistyped-verification.md)
 - [A restore point in lost log made its name mean an earlier one](a-name-in-lost-log.md)
 - [A new monitor token stopped payments behind HAProxy](a-new-monitor-token-stopped-payments.md)
@@ -59,15 +67,23 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A replaced table got no more changes](a-replaced-table-left-its-subscription.md)
 - [A replaced trigger stayed disabled in partitions](a-replaced-trigger-stayed-off-in-partitions.md)
 - [A replacement's member of etcd was never noted](a-replacements-etcd-was-never-noted.md)
+- [`restore --reuse` refused for room that it did not need](a-restore-counted-holes-as-pages.md)
+- [`restore --reuse` gave a sound folder up, and then found no room](a-restore-gave-up-a-folder-without-room.md)
 - [`restore-point` succeeded for a point that only a stale copy had](a-restore-point-in-a-stale-copy.md)
+- [A `restore --reuse` that fitted gave the folder up and found the disk full](a-restore-that-fitted-filled-its-disk.md)
 - [A standby that began as a restore brought dropped slots back](a-restored-standby-brought-slots-back.md)
 - [A resync began on a disk that was full of replayed log](a-resync-began-on-a-disk-full-of-log.md)
 - [A resync copied its pages from another wrong standby](a-resync-copied-from-another-wrong-standby.md)
+- [A resync filled the disk of a node whose kept files were cut short](a-resync-did-not-mend-kept-files.md)
 - [A resync kept a segment with a damaged header](a-resync-kept-a-damaged-header.md)
+- [A resync missed damage to log that was still in memory](a-resync-trusted-log-in-memory.md)
 - [A role without rights could write, and finish an upgrade](a-role-without-rights-could-write.md)
 - [A rollback to before a subscription's first start hid a gap](a-rollback-before-a-subscriptions-first-start.md)
+- [After a rollback, a returning node's lost numbers were given again](a-rollback-hid-lost-numbers.md)
 - [After a rollback, writes waited for another node's resync](a-rollback-waited-for-a-whole-resync.md)
+- [Between one member and two, an older folder led](a-second-member-hid-an-older-folder.md)
 - [After a second rollback, the given-up time was answered](a-second-rollback-left-the-past-readable.md)
+- [A setting for each row outgrew memory](a-setting-for-each-row-outgrew-memory.md)
 - [A slow clock hid the times that a rollback gave up](a-slow-clock-shortened-what-a-rollback-gave-up.md)
 - [A stale check of a deferred key superseded a later write's](a-stale-check-superseded-a-later-one.md)
 - [A stall hid part of a step of the clock](a-stall-hid-part-of-a-step-of-the-clock.md)
@@ -80,11 +96,14 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Any answer with status 200 counted as a stored object](a-strangers-200.md)
 - [A stuck subscription showed as streaming](a-stuck-subscription-showed-as-streaming.md)
 - [A subscription passed over commits that its publication did not cover](a-subscription-passed-over-a-missing-publication.md)
+- [A successor whose clock was behind showed later commits](a-successors-clock-showed-later-commits.md)
 - [A swapped repository left a span that nothing restored](a-swapped-repository-left-a-span.md)
 - [The owner of a subscribed table became a superuser](a-table-owner-became-superuser-through-a-subscription.md)
 - [A test of object lock failed once](a-test-of-object-lock-failed-once.md)
 - [A torture run lost its session while it made the ledger](a-torture-run-lost-its-session-in-its-set-up.md)
 - [A trigger changed the partitions that a cascade was writing](a-trigger-changed-partitions-during-a-cascade.md)
+- [A subscription's truncation undid `SET CONSTRAINTS`](a-truncation-undid-set-constraints.md)
+- [A very long timeout overflowed](a-very-long-timeout-overflowed.md)
 - [A view's text called a later overload, or had a constant rounded](a-views-text-was-bound-anew.md)
 - [A time of day in a view killed the nodes of 0.4.0](a-views-time-of-day-killed-old-nodes.md)
 - [A rollback that had waited for its answer undid another](a-waiting-rollback-undid-another.md)
@@ -95,8 +114,11 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [No election followed a loss that was accepted](accepted-loss-was-doubted.md)
 - [A node that was added later led without the second repository](added-node-lacked-the-second.md)
 - [`node add` of a member that was down dropped that one's own settings](adding-a-member-again-dropped-its-settings.md)
+- [Advice about expired log could not be followed](advice-about-expired-log.md)
 - [At REPEATABLE READ, pg_advisory_unlock answered without a proof](advisory-unlock-had-no-proof.md)
 - [The states of a user's aggregate had no budget](an-aggregates-states-had-no-budget.md)
+- [An attached table's backlog breaks its bounds](an-attached-tables-backlog-breaks-its-bounds.md)
+- [An election waited for a standby's replay](an-election-waited-for-a-standbys-replay.md)
 - [What an index's function gave could change](an-indexs-function-changed-under-it.md)
 - [An upgrade doubled the rows of an attached table](an-upgrade-doubled-an-attached-table.md)
 - [A verification of an abandoned history cleared a failure of the present one](another-history-cleared-a-failure.md)
@@ -109,6 +131,8 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An array was taken for a key to read ahead (already mended)](array-taken-for-a-key.md)
 - [`ATTACH` let rows change under `SHARE` and `ACCESS EXCLUSIVE`](attach-slipped-past-table-locks.md)
 - [Found by the audit](audit.md)
+- [`backup create` failed while the first repository was away, beside a second](backup-by-hand-ignored-the-second.md)
+- [`backup create` gave up on the first node that it chose](backup-create-gave-up-on-its-first-node.md)
 - [A backup failed on a history that the nodes were about to put back](backup-did-not-wait-for-a-history.md)
 - [`backup create --json` could print only two fields](backup-entry-was-short.md)
 - [Two backups had one id, and could mix their pieces](backup-id-came-twice.md)
@@ -120,6 +144,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A large UPDATE drew twice from a sequence](batch-drew-twice.md)
 - [A batch of short statements ignored a cancel, and committed](batch-ignored-cancels.md)
 - [A binary row named a domain's base type](binary-row-named-a-base-type.md)
+- [Blank pages filled the disk of a node that had missed a rollback](blank-pages-filled-a-rewinding-disk.md)
 - [Both control files could go back in time unnoticed](both-control-files-went-back.md)
 - [`discarded` named another table for a commit that it listed in brief](brief-list-named-another-table.md)
 - [A deposed primary took an answer from its buffer for proof that it still led](buffered-answer-mended-the-watch.md)
@@ -133,12 +158,14 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A lost disk could not be cloned onto an equal one](clone-did-not-fit-an-equal-disk.md)
 - [An election waited for an operator, though no saved write was lost with the primary's disk](closed-primary-lost-its-disk.md)
 - [`cluster up` refused a data folder with a mounted log](cluster-up-refused-a-prepared-folder.md)
+- [Commands knew a repository only by its URL](commands-knew-a-repository-by-its-url.md)
 - [Three commands could each leave one whole copy](commands-left-one-whole-copy.md)
 - [Nothing guarded the second copy during an upgrade](commands-trusted-an-older-primary.md)
 - [A payment committed after its client was told that nothing was in doubt](commit-after-08006.md)
 - [A commit was sent again past its own position](commit-sent-past-its-position.md)
 - [A condition is evaluated on other rows than in PostgreSQL](conditions-on-other-rows.md)
 - [Confirmations went unheard behind a backlog](confirmations-unheard-behind-backlog.md)
+- [A consumer that names no position gets confirmed commits again](confirmed-commits-come-again.md)
 - [Consumers of changes had no budget](consumers-had-no-budget.md)
 - [A copied shard, expiry and a stepped clock (0.2.1)](copies-expiry-and-clocks.md)
 - [Three kinds of copy still passed for a restart of the original](copies-that-passed-for-a-restart.md)
@@ -161,6 +188,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [The leader of a dead rollback claimed the repository](dead-rollback-claimed-the-repository.md)
 - [A parameter in a `DECLARE` was taken for a table](declaration-was-taken-for-a-table.md)
 - [A deferred check had an outdated `lock_timeout`](deferred-check-had-an-old-lock-timeout.md)
+- [Deferred checks outgrew memory at the commit](deferred-checks-outgrew-memory.md)
 - [A deleted key stayed in new backups](deleted-key-stayed-as-a-fence.md)
 - [A demoted superuser's waiting statement still ran](demoted-superuser-went-on.md)
 - [An expiry that S3 denied was not reported](denied-expiry-was-silent.md)
@@ -214,6 +242,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A synchronous standby 230 ms away blocked every election](far-standby-blocked-elections.md)
 - [A saved payment was answered with 57P01](farewell-passed-for-a-refusal.md)
 - [`FETCH` could not be prepared before its cursor](fetch-could-not-be-prepared-first.md)
+- [A final slash put etcd's data inside the data folder](final-slash-put-etcd-in-the-data-folder.md)
 - [A slot's first copy read the past](first-copy-read-the-past.md)
 - [A first copy waited for a paused publisher](first-copy-waited-for-paused-publisher.md)
 - [A first copy with triggers never ended](first-copy-with-triggers-never-ended.md)
@@ -298,6 +327,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A lost file of large values went unnoticed, and its resync filled the disk](lost-kept-files-went-unnoticed.md)
 - [A lost landmark made a name mean another point](lost-landmarks.md)
 - [A stale page passed for current](lost-notes-and-stale-pages.md)
+- [The numbers of lost log slipped through in three more ways](lost-numbers-slipped-through.md)
 - [Two lost synchronous standbys could not be removed](lost-standbys-could-not-be-removed.md)
 - [`rewind` of a stopped node dropped the numbers of its lost log](manual-rewind-dropped-lost-numbers.md)
 - [A mark that root made was lost to the service](mark-belonged-to-root.md)
@@ -310,6 +340,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [The merged column of a join gave false errors](merged-columns-gave-false-errors.md)
 - [One bad sector left a standby unusable, if the merger met it](merged-neighbours-counted-as-damaged.md)
 - [Three differences from PostgreSQL in migrations](migrations-differed.md)
+- [Missed log took the room that its own replay needed](missed-log-took-the-room-of-its-pages.md)
 - [A kept backup that was moved to cold storage lost its log](moved-backup-lost-its-log.md)
 - [After a fence had moved often, `discarded` showed no values](moved-fences-hid-discarded-values.md)
 - [A node that got a new address never rejoined the shard's own etcd](moved-node-kept-its-etcd-data.md)
@@ -349,8 +380,10 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An old snapshot used a domain's old default and constraints](old-snapshot-used-an-old-domain.md)
 - [An old snapshot wrote to a table that a swap of schemas had retired](old-snapshot-wrote-to-a-retired-table.md)
 - [One row made the upgrade give up a unique index](old-unique-index-was-given-up.md)
+- [A grouped view of 0.5.0 failed if a subquery read the column of `USING`](old-view-lost-using-in-a-subquery.md)
 - [`discarded` showed an older rewind's list](older-discarded-list-stood-in.md)
 - [An older disk passed over writes that the archive had missed, and a power cut waited for a dead machine](older-disk-left-no-witness.md)
+- [A restore on demand made a folder that could fetch nothing](on-demand-forgot-a-command.md)
 - [One backup in cold storage stopped every command](one-cold-backup-stopped-all.md)
 - [One expression that did not bind shut a node down](one-expression-failed-the-catalog.md)
 - [One member's error stopped failover, though the rest of etcd served](one-members-error-stopped-failover.md)
@@ -361,6 +394,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Bugs found through the commands](operations.md)
 - [A consumer's `origin = none` was ignored](origin-none-was-ignored.md)
 - [A node that fills could not reach its origin](origin-was-out-of-reach.md)
+- [Other options hid a publisher that went back](other-options-hid-a-publisher-that-went-back.md)
 - [An outer join over a `NOT NULL` domain could not be stored](outer-join-over-a-domain-was-not-stored.md)
 - [An outvoted member of etcd answered with a record of its own](outvoted-member-of-etcd.md)
 - [A later overload took a polymorphic call in a dump](overload-took-a-polymorphic-call.md)
@@ -386,6 +420,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Under `pause`, a damaged page that a query meets leaves no primary](paused-primary-meets-damage.md)
 - [Under `pause`, a primary did not mend a damaged page](paused-primary-was-not-mended.md)
 - [Small transactions waited for seconds behind bulk updates](payments-waited-behind-bulk-updates.md)
+- [`pg_locks` left out tables and waits for rows](pg-locks-left-out-tables.md)
 - [The pinned log of a possible original passes for expired](pinned-log-passes-for-expired.md)
 - [After CREATE INDEX CONCURRENTLY, a pipeline ran on at READ COMMITTED](pipeline-kept-the-builds-isolation.md)
 - [An encrypted repository had plain reports, and expiry by hand left no audit line](plain-reports-and-unlogged-expiry.md)
@@ -406,26 +441,33 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A role that may write nothing lost its temporary tables](readers-lost-temporary-tables.md)
 - [Inside BEGIN, a row count left before its proof](receipts-left-before-their-proof.md)
 - [A record's fields lost their scale, length and domain](record-fields-lost-their-scale.md)
+- [`recover-etcd` forgot that the shard was growing](recover-etcd-forgot-that-the-shard-grew.md)
 - [`recover-etcd --without` left out the only node that had something](recover-etcd-left-out-a-sole-holder.md)
+- [`recover-etcd` took a running, empty node for silent](recover-etcd-missed-an-empty-node.md)
 - [After `recover-etcd --without`, standbys that lagged elected a primary without the holder of saved writes](recovered-record-trusted-laggards.md)
+- [`recover-etcd` passed over a change of members that a machine recalled](recovery-passed-over-a-marked-change.md)
 - [A change that a full etcd refused stayed in doubt](refused-swap-stayed-in-doubt.md)
 - [A table that an index's function named in a literal could be replaced](regclass-literal-in-an-index.md)
 - [Two regular expressions differed from PostgreSQL's](regular-expressions-differed.md)
 - [`REINDEX CONCURRENTLY` validated a unique index that a partition lacked](reindex-validated-an-unenforced-index.md)
+- [`REINDEX` was refused while deferred events waited](reindex-was-refused-with-pending-events.md)
 - [A released pin came back, or let a bare mount point become the second repository](released-pin-left-no-trace.md)
 - [A released pin returned ten minutes late](released-pin-returned-late.md)
 - [A released pin stopped all expiry](released-pin-stopped-expiry.md)
 - [A reload before a node had joined left it the old S3 key](reload-before-joining.md)
+- [A reload took a token that nobody can send](reload-took-a-token-that-nobody-can-send.md)
 - [Remedies were refused in the very state for which they were given](remedies-that-were-refused.md)
 - [At REPEATABLE READ, a key that was removed since the snapshot gives 40001](removed-key-at-repeatable-read.md)
 - [A node that was removed while it prepared a rollback made itself the primary](removed-node-finished-its-rollback.md)
 - [A removed node that recovered etcd wrote itself into the record](removed-node-recovered-etcd.md)
 - [An object that went during a listing made the bucket look down](removed-object-failed-its-listing.md)
+- [Removing the second repository early left a gap in the first](removed-second-left-a-gap.md)
 - [A renamed label in stored expressions and plans (does not happen)](renamed-label.md)
 - [Renaming a type changed what a view read](renamed-type-changed-view.md)
 - [`node replace` mishandled the last standby that could save writes](replace-and-the-last-partner.md)
 - [`node replace` under the same name dropped the last standby](replace-in-place-dropped-the-last-standby.md)
 - [`node replace` tried to take a living member out of etcd](replace-picks-the-wrong-etcd-member.md)
+- [Replacing every member lowered the retention](replaced-members-forgot-the-retention.md)
 - [An overload got past its guard by being replaced](replaced-overload-took-a-call.md)
 - [`CREATE OR REPLACE VIEW` failed behind a `DROP VIEW`](replaced-view-was-dropped.md)
 - [Replica triggers fired as for a client's update](replica-triggers-fired-as-for-a-clients-update.md)
@@ -465,6 +507,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Ctrl-C did not stop a rollback](rollback-ignored-signals.md)
 - [After `rollback --accept-data-loss` nobody led](rollback-kept-the-old-stop.md)
 - [`rollback --without` left the lost node in the operator's settings](rollback-left-a-lost-node-in-the-settings.md)
+- [A rollback that left members out left no mark](rollback-left-no-mark-of-its-members.md)
 - [Two ways through a rollback left no primary](rollback-left-no-primary.md)
 - [A rollback gave the numbers of an undone migration again](rollback-missed-numbers-of-open-migration.md)
 - [A return to an old history moved an unrelated sequence](rollback-moved-a-strangers-sequence.md)
@@ -488,6 +531,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Salvage failed on a key beyond its old type](salvage-failed-on-a-key-beyond-its-old-type.md)
 - [Salvage's statements failed for tables that refer to each other](salvage-failed-on-mutual-keys.md)
 - [Salvage failed while a node of 0.5.0 led](salvage-failed-under-the-last-release.md)
+- [Salvage missed a foreign key that came and went](salvage-missed-a-key-that-came-and-went.md)
 - [Salvage missed the rows of a truncated partition](salvage-missed-a-truncated-partition.md)
 - [Salvage missed a younger foreign key's cascade](salvage-missed-a-younger-foreign-key.md)
 - [Salvage missed renamed labels inside other types](salvage-missed-labels-inside-other-types.md)
@@ -495,6 +539,8 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Salvage put old units back](salvage-put-old-units-back.md)
 - [Salvage overwrote a later link, and left others cleared](salvage-restored-the-wrong-links.md)
 - [Salvage took names for identity](salvage-took-names-for-identity.md)
+- [Salvage used up a sequence](salvage-used-up-a-sequence.md)
+- [Salvage was sure, and left links and numbers out](salvage-was-sure-and-incomplete.md)
 - [A CALL that had committed was reported as cancelled](saved-call-was-reported-as-cancelled.md)
 - [A scan waited for a thread for ever](scan-waited-for-a-thread.md)
 - [Damage that a scheduled verification met did not hold expiry back](scheduled-verification-named-no-object.md)
@@ -503,11 +549,14 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A second accepted loss leapt to the numbers that the first had given](second-loss-repeated-the-leap.md)
 - [Changed tests, read by someone who had not changed them](second-reading-of-changed-tests.md)
 - [What the first repository's safeguards did not cover in the second](second-repository-mishaps.md)
+- [A second repository waited for each old chunk](second-repository-waited-for-each-old-chunk.md)
 - [No scheduled verification read the second repository](second-was-never-verified.md)
+- [A second zone served before it saved writes](second-zone-served-without-a-seat.md)
 - [Bugs in sessions and calls that 0.2.1 shipped](sessions-and-calls.md)
 - [A function's `SET` clause undid a plain `SET`](set-clause-undid-a-plain-set.md)
 - [`ROLLBACK TO` undid more `SET CONSTRAINTS` than PostgreSQL does](set-constraints-in-savepoints.md)
 - [`SET CONSTRAINTS` outlasted a change of type](set-constraints-outlasted-a-new-type.md)
+- [`SET CONSTRAINTS` took a namesake, and a held cursor came before deferred triggers](set-constraints-took-a-namesake.md)
 - [One mistyped size kept every node from starting](setting-too-large-for-any-node.md)
 - [After a rollback the primary ran without the shard's settings](settings-after-a-rollback.md)
 - [Noise that all nodes shared moved the role](shared-noise-moved-the-role.md)
@@ -520,6 +569,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [After a reboot, a single node led on an older copy of its folder](single-node-led-on-an-older-folder.md)
 - [Slots lost their log, and passed for sound](slots-lost-their-log.md)
 - [A slow election passed for a step of the clock](slow-election-passed-for-a-clock-step.md)
+- [Slow rows silenced a subscription](slow-rows-silenced-a-subscription.md)
 - [A slow S3 holds up `restore-point`](slow-s3-holds-a-restore-point.md)
 - [A slow or far standby never saved a write](slow-standbys-saved-nothing.md)
 - [An aggregate with a small state spilled all its input](small-aggregate-spilled-its-input.md)
@@ -527,6 +577,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Five small differences from PostgreSQL in routines](small-differences-in-routines.md)
 - [Dead values of 2 to 4 KiB filled the disk for good](small-values-were-not-collected.md)
 - [Bugs found by comparing with PostgreSQL](sql-differential.md)
+- [A stable function missed the rows of a refreshed view and of a new index](stable-function-missed-rows-of-newer-trees.md)
 - [A stable function misses a table that its statement has made](stable-function-misses-a-new-table.md)
 - [A stable function passed an old catalog on](stable-function-passed-on-an-old-catalog.md)
 - [A stable function in CALL, EXECUTE or ALTER TABLE saw half a transfer](stable-function-without-a-plan-saw-half-a-transfer.md)
@@ -547,6 +598,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Standbys elected after their primary had gone on without them](standbys-elected-behind-a-lone-primary.md)
 - [Standbys elected on a snapshot of etcd that their primary knew to be old](standbys-vouched-for-an-old-record.md)
 - [A starved standby still grew every node's pages](starved-standby-grew-all-pages.md)
+- [`statement_timeout` ended a commit's deferred triggers](statement-timeout-ended-a-commit.md)
 - [After a rollback, `status` gave the abandoned history's positions](status-gave-abandoned-positions.md)
 - [`status` called a range restorable that nobody had looked at](status-vouched-for-unseen-log.md)
 - [A write that was read in steps committed in part](stepped-write-committed-in-part.md)
@@ -569,6 +621,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A listing's last name passed for the archive's end](the-archives-end-had-one-witness.md)
 - [The past has a hole just before a rollback's target](the-past-has-a-hole-before-a-rollbacks-target.md)
 - [The rigs filled their own memory](the-rigs-filled-their-memory.md)
+- [The changelog's steps after a rollback spoiled sound nodes, and left a wrong backup in use](the-steps-after-a-rollback-fell-short.md)
 - [The upgrade made a spoiled standby lead](the-upgrade-made-a-spoiled-standby-lead.md)
 - [The wrong repository, and the wrong node's settings](the-wrong-repository.md)
 - [Three small false errors](three-small-false-errors.md)
@@ -581,6 +634,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [After the upgrade from 0.2.1, two constraints shared a name](two-constraints-one-name.md)
 - [Two of the changelog's mending steps fell short](two-mending-steps-fell-short.md)
 - [Two publications dropped a partitioned table's updates](two-publications-dropped-updates.md)
+- [`SET CONSTRAINTS` and `pg_locks` differ from PostgreSQL in details](two-small-differences-in-codes-and-locks.md)
 - [Two tests depended on chance](two-tests-depended-on-chance.md)
 - [Two tests did not wait for a state](two-tests-did-not-wait-for-a-state.md)
 - [Bugs in trees and transactions](txn.md)
@@ -600,6 +654,8 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An update tested the domains of columns that it did not set](update-tested-untouched-domains.md)
 - [An upsert that set a key to its own value passed FOR KEY SHARE](upsert-passed-key-sharers.md)
 - [Behind the example HAProxy file, a vanished client kept its locks](vanished-client-behind-haproxy.md)
+- [`plpgsql.variable_conflict` changed an index's entries](variable-conflict-changed-an-index.md)
+- [`plpgsql.variable_conflict` was ignored](variable-conflict-was-ignored.md)
 - [A record's field lost the domain of the variable that filled it](variable-lost-its-domain.md)
 - [A verification beside an expiry failed falsely](verification-beside-expiry.md)
 - [A verification dropped the damage that it had found](verification-dropped-its-findings.md)
