@@ -2,7 +2,8 @@
 
 **Question.** With 0.5.0, runs at 40,000 payments a second ran out of memory, changed their primary, or rejoined slowly. Do they still?
 
-**Five runs of five passed every check, with no unplanned change of primary. None held 40,000 a second in every phase, and one rejoin took 87 s.** There were no other runs.
+**The first five runs passed every check, with no unplanned change of primary. None held 40,000 a second in every phase, and one rejoin took 87 s.
+In [three later runs on disk](#three-later-runs-on-disk) the primary handed its role over each time, and one of them failed.** There were no other runs.
 
 | In their order | Memory | Disk | Memory | Disk | Memory |
 |---|--:|--:|--:|--:|--:|
@@ -24,9 +25,32 @@
 **The rates** are well below [those of 0.5.0](rigs-0.5.0.md), and below the 11% that [runs in turn](cost-of-0.6.0.md) gave as the cost of the fixes.
 This machine was another one, its memory was not written to beforehand, and 0.5.0 was not run on it. So these runs do not say how much is the program's doing.
 
+## Three later runs on disk
+
+These ran in a row on 9862575e, on the same machine.
+
+| In their order | First | Second | Third |
+|---|--:|--:|--:|
+| Top rate | 37,328 | 25,123 | 28,116 |
+| Rate, quiet | 30,451 | 23,504 | |
+| In the backup | 25,952 | 23,341 | |
+| In the rejoin | 32,137 | 26,645 | |
+| Rejoin, s | 7.2 | 9.7 | |
+| A node's peak memory, MiB | 2,342 | 2,470 | 2,015 |
+| Processor time that the host withheld, % | 2.7 | 12.2 | 4.7 |
+| The delay of the primary's log disk when it gave way, ms | 14 | 13 | 12 |
+| Outcome | Every check passed | Every check passed | Timed out before its checks |
+
+**Why the primary changed.** Each log says that the primary gave way, because its log disk delayed work a hundred times as long as those of the others.
+In this rig the others are in memory, at 0.1 ms. So the node did what [the manual](../docs/failover.md#a-node-that-limps) says, and a standby in memory led from then on.
+These rates are therefore not those of a primary on disk. This may also be why the primary changed in the runs of 0.5.0, which kept no logs.
+
+**Why the third failed,** by reading. The change came during the warm-up. The rig tells a node's lag by a clock that it writes to the first primary, and that was a standby by then.
+So it waited for 90 s, while the logs show all five nodes serving. The rig was not changed, and the run was not repeated.
+
 ## Method
 
-The program is 365a9121, from a plain build, on a virtual machine with 32 cores of an AMD EPYC and 125 GB. Later fixes make the primary check each page that a repair copies, and were not measured.
+The first five are of 365a9121, from a plain build, on a virtual machine with 32 cores of an AMD EPYC and 125 GB. Later fixes make the primary check each page that a repair copies, and were not measured.
 
 ```sh
 bench/rig.py memory --rate 40000 --seconds 8 --repo-dir FOLDER_ON_THE_DISK

@@ -28,8 +28,8 @@ struct DecoderOptions {
   Lsn confirmed;                         // Commits that end at or before it are left out.
   std::size_t memory_bytes = 16 * kMiB;  // For open transactions. The rest goes to temporary files.
   StreamAccount account;
-  std::function<void()> on_left_out = [] {
-  };  // For each change that gives no message. As a sink, it may throw.
+  // For each change that gives no message. As a sink, it may throw.
+  std::function<void()> on_left_out = [] {};
 };
 
 // Takes one message, and the position for its XLogData. Only a Commit's reaches the end of its commit record,

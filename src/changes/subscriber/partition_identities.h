@@ -1,7 +1,6 @@
 // A change under a parent's name has the replica identity of its partition, which it does not name. But
 // before a partition's first such change, and after each alteration, the stream describes the parent and then
-// that partition. So a change has one of the identities that were described, whatever the catalog says by
-// now.
+// that partition. So a change has one of the described identities, whatever the catalog says by now.
 #pragma once
 
 #include <map>
