@@ -13,3 +13,8 @@ The next outside check set the very value that the files had, removed the line, 
 **Test.** `ShardSettings.RemovingAnOverruledLineLeavesWhatWasSet` and `RemovingALineLeavesAnEqualValueThatWasSet`.
 
 **Cost.** Going back to the default then takes `settings reset`.
+
+## The line came after the command
+
+The outside check of the operator's tools then ran `set` first, wrote the same value into every file, and removed it again. The files' change had counted as an edit, and dropped the word of the command.
+Files that only repeat the shard's value now leave that word, and supply it for a `set` of 0.5.0. A restored shard inherits it. **Test:** `ShardSettings.ALineThatRepeatedWhatWasSetCanBeRemoved`.

@@ -40,6 +40,31 @@ TEST(ShardSettings, RemovingALineLeavesAnEqualValueThatWasSet) {
   EXPECT_EQ(kept(shard, bare), 7);
 }
 
+TEST(ShardSettings, ALineThatRepeatedWhatWasSetCanBeRemoved) {
+  const MemberFiles bare{.known = {{"m0", file()}, {"m1", file()}}};
+  const StoredSettings set = must(with_changes(follow_files({}, bare), {{"backup_keep", "84"}}));
+  StoredSettings by_0_5 = follow_files({}, bare);
+  by_0_5.values["backup_keep"] = "84";
+  for (StoredSettings shard : {set, by_0_5, inherited_from(set)}) {
+    EXPECT_EQ(kept(shard, keeping({84, 84})), 84);
+    EXPECT_EQ(kept(shard, bare), 84);
+    EXPECT_EQ(kept(shard, keeping({30, 30})), 30);
+    EXPECT_EQ(kept(shard, bare), 7);
+  }
+}
+
+TEST(ShardSettings, AFileCountsAsItWasLastHeardUntilItsNodeLeaves) {
+  StoredSettings shard = follow_files({}, keeping({12, 12}));
+  const auto kept_from_afar = [&] { return must(retention(shard, {.known = {{"", shard.files}}}))->backups; };
+  EXPECT_EQ(kept(shard, keeping({12, 84})), 84);
+  EXPECT_EQ(kept_from_afar(), 84);
+  EXPECT_EQ(kept(shard, keeping({12}, {"m1"})), 84);
+  EXPECT_EQ(kept(shard, keeping({12})), 12);
+  EXPECT_EQ(kept_from_afar(), 12);
+  EXPECT_EQ(kept(shard, {.known = {{"new", file({{"backup_keep", "30"}})}}}), 30);
+  EXPECT_EQ(kept_from_afar(), 30);
+}
+
 TEST(ShardSettings, ReplacingEveryMemberIsNoEdit) {
   for (const SettingValues& older : {file(), file({{"backup_keep", "2"}})}) {
     StoredSettings shard = follow_files({}, keeping({84, 84}));

@@ -26,6 +26,9 @@ std::string key_of_command(const std::string& key) { return key_for("(set)", key
 // In `files` too: the id of the data folder beside which a member's file was noted.
 std::string key_of_folder(const std::string& node) { return key_for(node, "(folder)"); }
 
+// In `files` too: a value for the schedule in which a member's file differed when it was last heard.
+constexpr std::string_view kBeforeWish = ".(wish).";
+
 std::string folder_of(const std::string& node, const MemberFiles& files) {
   const auto found = files.folders.find(node);
   return found == files.folders.end() ? "" : found->second;
@@ -37,14 +40,18 @@ bool is_noted(const SettingValues& noted, const std::string& node, const MemberF
          (has(noted, key_of_folder(node), folder_of(node, files)) || has(noted, key_of_folder(node), ""));
 }
 
+bool names_members(const SettingValues& noted) {
+  return std::ranges::any_of(noted,
+                             [](const auto& entry) { return entry.first.ends_with(key_of_folder("")); });
+}
+
 // Whether every member came with the value that all files now have, so that nobody has edited one.
 bool came_with_members(const SettingValues& noted, const std::string& key, const std::string& value,
                        const MemberFiles& files) {
-  const auto names_a_member = [](const auto& entry) { return entry.first.ends_with(key_of_folder("")); };
   const auto had_another = [&](const auto& member) {
     return is_noted(noted, member.first, files) && !has(noted, key_for(member.first, key), value);
   };
-  return std::ranges::any_of(noted, names_a_member) && std::ranges::none_of(files.known, had_another);
+  return names_members(noted) && std::ranges::none_of(files.known, had_another);
 }
 
 bool bears_on_expiry(const std::string& key) {
@@ -55,11 +62,13 @@ bool bears_on_expiry(const std::string& key) {
 void follow_change(StoredSettings& shard, const std::string& key, const std::string& value, bool is_default,
                    const MemberFiles& files) {
   bool edited = shard.files.contains(key);
-  if (edited && is_of_schedule(key)) {
+  if (edited && is_of_schedule(key) && has(shard.values, key, value)) {
+    // The files only repeat what a command gave. One of 0.5.0 left no word of that.
+    edited = false;
+    if (names_members(shard.files)) shard.files[key_of_command(key)] = value;
+  } else if (edited && is_of_schedule(key)) {
     // Those files may be older or newer. They stay overruled(), so expiry heeds both values.
-    if ((is_default || bears_on_expiry(key)) && came_with_members(shard.files, key, value, files) &&
-        !has(shard.values, key, value))
-      return;
+    if ((is_default || bears_on_expiry(key)) && came_with_members(shard.files, key, value, files)) return;
     // A file that has lost a line shows the default. That is no edit of a value that a command gave.
     if (is_default)
       edited = has(shard.values, key, shard.files[key]) && !shard.files.contains(key_of_command(key));
@@ -88,6 +97,15 @@ void note_members(SettingValues& noted, const MemberFiles& files) {
       if (is_of_schedule(key) && (has(noted, key, value) || !noted.contains(key_for(node, key))))
         noted[key_for(node, key)] = value;
     }
+  }
+}
+
+// For an expiry that cannot ask those members. note_members() drops the notes of former ones.
+void note_wishes(StoredSettings& shard, const MemberFiles& files) {
+  for (const auto& [node, file] : files.known) {
+    const std::string prefix = node + std::string(kBeforeWish);
+    std::erase_if(shard.files, [&](const auto& entry) { return entry.first.starts_with(prefix); });
+    for (const auto& [key, value] : overruled(shard, file)) shard.files[prefix + key] = value;
   }
 }
 
@@ -139,7 +157,10 @@ StoredSettings follow_files(StoredSettings shard, const MemberFiles& files) {
         shard.files.try_emplace(key_for(node, key), value);
     }
   }
-  if (!files.silent.empty()) return shard;
+  if (!files.silent.empty()) {
+    note_wishes(shard, files);
+    return shard;
+  }
   const SettingValues defaults = Config().shared_values();
   for (const auto& [key, value] : files.known.begin()->second) {
     const auto agrees = [&](const auto& member) { return has(member.second, key, value); };
@@ -147,6 +168,7 @@ StoredSettings follow_files(StoredSettings shard, const MemberFiles& files) {
     if (!has(shard.files, key, value)) follow_change(shard, key, value, has(defaults, key, value), files);
   }
   note_members(shard.files, files);
+  note_wishes(shard, files);
   return shard;
 }
 
@@ -171,6 +193,9 @@ Result<StoredSettings> with_changes(StoredSettings shard, const SettingChanges& 
 StoredSettings inherited_from(const StoredSettings& old_shard) {
   StoredSettings settings{.values = old_shard.values, .files = Config().shared_values()};
   std::erase_if(settings.values, [](const auto& entry) { return !is_of_schedule(entry.first); });
+  for (const auto& [key, value] : settings.values) {
+    if (old_shard.files.contains(key_of_command(key))) settings.files[key_of_command(key)] = value;
+  }
   return settings;
 }
 
@@ -192,6 +217,14 @@ std::vector<Config> wishes_of(const StoredSettings& shard, const MemberFiles& fi
     wishes.push_back(with_values(with_values({}, file), shard.values));
     wishes.push_back(with_values(wishes.back(), overruled(shard, file)));
   }
+  std::map<std::string, SettingValues> unheard;
+  for (const auto& [name, value] : shard.files) {
+    const std::size_t at = name.rfind(kBeforeWish);
+    if (at != std::string::npos && !files.known.contains(name.substr(0, at)))
+      unheard[name.substr(0, at)][name.substr(at + kBeforeWish.size())] = value;
+  }
+  for (const auto& [node, file] : unheard)
+    wishes.push_back(with_values(with_values({}, shard.values), overruled(shard, file)));
   return wishes;
 }
 

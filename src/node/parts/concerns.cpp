@@ -204,7 +204,8 @@ std::optional<Concern> concern_about(const SettingsView& settings, const std::st
   }
   if (differences.empty()) return std::nullopt;
   return Concern{kBackupsUnscheduled,
-                 fmt::format("The file of {} says {}. Make the files agree; see: tideline settings show",
+                 fmt::format("The file of {} says {}. Make the files agree, or choose with `set` or `reset`; "
+                             "see: tideline settings show",
                              node, differences)};
 }
 
