@@ -21,3 +21,15 @@ Refusing whenever the other cannot be reached was not chosen: that is the very d
 **Test.** `test_one_repository_behind.py`.
 
 **Cost.** A restore waits up to 15 s for the other repository, and some seconds for its own to draw level. A second that hangs adds up to 10 s to a rollback.
+
+## etcd was not asked
+
+A later reading of that proof found that it covered too much. "Nothing else" left etcd out. With every node and the first repository lost, and etcd alive, a restore from a second that had missed a rollback gave the abandoned history.
+
+A restore that is given the shard and no target now refuses if the shard record names a rollback on a timeline that the repository does not know. A newer timeline alone proves nothing, since a primary may die before its first upload. Nor does a stop past the archive's end.
+
+With `--repo`, or without etcd, the proof stands.
+
+**Test.** `test_etcd_alone_shows_that_a_repository_has_missed_a_rollback`. `test_a_restore_with_nothing_but_an_old_copy_knows_what_it_lacks` is expected to fail.
+
+**Cost.** Such a restore asks etcd and the nodes once more, which takes some seconds if they are silent.

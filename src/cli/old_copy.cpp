@@ -39,4 +39,17 @@ std::uint64_t count_on_disks(const ShardChoice& shard, const Config& place) {
   return count;
 }
 
+Result<> require_word_of_rollback(const ShardChoice& shard, repo::Repository& repository,
+                                  const History& archived) {
+  const Result<ShardLink> link = ShardLink::open(shard);
+  const std::optional<ShardRecord> record = link ? link->survey().record : std::nullopt;
+  const std::uint64_t newest = archived.newest().number;
+  if (!record || record->last_rollback() <= newest || record->id != TRY(repository.read_shard_id({})))
+    return {};
+  return fail(ErrorCode::kConflict,
+              "the shard was rolled back on timeline {}, and {} has not heard of that. Restore from a newer "
+              "repository, name the target, or add --timeline {} for what was given up",
+              record->last_rollback(), repository.url(), newest);
+}
+
 }  // namespace tideline::cli

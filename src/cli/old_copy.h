@@ -2,7 +2,9 @@
 #pragma once
 
 #include "cli/command.h"
+#include "log/history.h"
 #include "node/admin/client.h"
+#include "repo/store/repository.h"
 
 namespace tideline::cli {
 
@@ -11,5 +13,8 @@ namespace tideline::cli {
 [[nodiscard]] std::uint64_t count_in_status(const admin::Json& status, const Config& place, bool is_second);
 // What the shard's nodes on this machine have stored, whether or not they run.
 [[nodiscard]] std::uint64_t count_on_disks(const ShardChoice& shard, const Config& place);
+// For a restore to the end of `archived`. Where no node is left, etcd may still know that it was given up.
+[[nodiscard]] Result<> require_word_of_rollback(const ShardChoice& shard, repo::Repository& repository,
+                                                const History& archived);
 
 }  // namespace tideline::cli

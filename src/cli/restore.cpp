@@ -131,7 +131,10 @@ Result<repo::RestorePlan> make_plan(const RestoreFlags& flags, const Config& con
   std::optional<Config> other;
   if (flags.repo.second) other = TRY(flags.repo.load_for_first());
   if (flags.repo.url.empty() && !config.second_repo.empty()) other = config.for_second();
-  return plan_beside(config, other, repository, target, planning);
+  repo::RestorePlan plan = TRY(plan_beside(config, other, repository, target, planning));
+  if (flags.repo.url.empty() && !flags.target.given() && !plan.later_log_expired)
+    TRY(require_word_of_rollback(flags.repo.shard, repository, plan.archive_history));
+  return plan;
 }
 
 // The folder remembers no command, since every node that takes its origin on would run that.

@@ -187,6 +187,26 @@ def test_the_second_does_not_restore_what_a_rollback_has_just_given_up(new_shard
     assert position(given_up["target_lsn"]) > position(good)
 
 
+def test_etcd_alone_shows_that_a_repository_has_missed_a_rollback(new_shard, folder):
+    shard = with_second(new_shard, folder)
+    good = shard.json("restore-point", "good")["lsn"]
+    pay(shard, 1)
+    await_second(shard)
+    shard.run("cluster", "stop", "n1")
+    shutil.rmtree(shard.dir / "n1")
+    shard.run("restore", "--to-name", "good", "--into", shard.dir / "n1")
+    (folder / "far").rename(folder / "away")
+    shard.run("rollback", "n1", "--yes")
+    (folder / "away").rename(folder / "far")
+    assert shard.json("restore", "--dry-run")["target_lsn"] == good
+    for lost in ("n1", "repo"):
+        shutil.rmtree(shard.dir / lost)
+    restore = ("restore", "--second", "--dry-run")
+    assert "was rolled back" in shard.refusal(*restore)
+    assert shard.json(*restore, "--to-name", "good")["target_lsn"] == good
+    assert position(shard.json(*restore, "--timeline", 1)["target_lsn"]) > position(good)
+
+
 def test_scheduled_verification_finds_damage_in_the_second(new_shard, folder):
     shard = with_second(new_shard, folder, f"verify_dir={folder}")
     piece = next(folder.glob("far/backups/*/pages/*"))
