@@ -259,3 +259,15 @@ def test_either_version_deletes_archived_log_under_the_other(new_shard, release)
     deletes_log_under("n1")
     shard.run("switchover", "--to", "n2")
     deletes_log_under("n2")
+
+
+@pytest.mark.parametrize("release", ["0.2.1", "0.4.0"])
+def test_a_release_without_frames_refuses_a_present_backup(lone_node, folder, release):
+    lone_node.sql(ACCOUNTS)
+    backup = lone_node.json("backup", "create")["id"]
+    lone_node.down()
+    restore = ("restore", "--repo", lone_node.dir / "repo", "--into", folder / "data")
+    with running_release(release):
+        for choice in ([], ["--backup", backup]):
+            done = harness.tideline(*restore, *choice, check=False)
+            assert done.returncode == 1 and "version" in done.stderr, done
