@@ -25,6 +25,11 @@ Result<PagesToPlace> pages_to_place(PageCache& cache, Lsn since) {
   return all;
 }
 
+std::uint64_t bytes_absent_from(PageCache& cache) {
+  const AbsentPages* const absent = cache.parts().files->absent();
+  return absent != nullptr ? std::max<std::uint64_t>(absent->count(), 1) * kPageBytes : 0;
+}
+
 Result<> require_room(const Path& folder, std::uint64_t bytes) {
   ReservedDisk disk = with_reserve(TRY(disk_space(folder)), LogOptions().reserve_bytes);
   if (!fault_point("pages.disk_space")) disk.free_bytes = 0;

@@ -21,6 +21,9 @@ struct PagesToPlace {
 // For the pages that changed past `since`.
 [[nodiscard]] Result<PagesToPlace> pages_to_place(PageCache& cache, Lsn since);
 
+// What a restore on demand has yet to fetch. Zero only if the node is whole.
+[[nodiscard]] std::uint64_t bytes_absent_from(PageCache& cache);
+
 // kDiskFull unless the folder's disk can give so much, and still take log afterwards.
 [[nodiscard]] Result<> require_room(const Path& folder, std::uint64_t bytes);
 

@@ -1,10 +1,12 @@
 """A restore that serves while it fetches its pages, and a copy that fetches only what is read."""
 
+import shutil
 import subprocess
 
 import psycopg
 import pytest
 from harness import PATIENCE_S, STEADY, Payments, eventually, released_program
+from small_values import on_small_disk
 
 FILL = """CREATE TABLE accounts (id bigserial PRIMARY KEY, note text);
 INSERT INTO accounts (note) SELECT repeat(md5(n::text), CASE n % 20 WHEN 0 THEN 300 ELSE 20 END)
@@ -51,6 +53,43 @@ def test_a_shard_takes_writes_and_fails_over_before_it_is_whole(original, new_sh
     assert shard.sql(ALL) == rows
     load.check(shard.conninfo())
     shard.run("compare")
+
+
+def restored_with_a_held_fill(repo, new_shard, monkeypatch, *settings):
+    monkeypatch.setenv("TIDELINE_FAULTS", "fill.batch=fail")
+    words = ("--from-repo", repo, "--to-name", "before", "--on-demand")
+    shard = new_shard("new").up(*words, standbys=0, settings=settings)
+    monkeypatch.delenv("TIDELINE_FAULTS")
+    shard.sql("INSERT INTO payments VALUES (1, 1)")
+    return shard
+
+
+def logged(shard, event):
+    return (shard.dir / "n1.log").read_text().count(event)
+
+
+def test_the_schedule_runs_before_a_shard_is_whole_and_outlasts_its_origin(original, new_shard, monkeypatch):
+    repo, rows = original
+    shard = restored_with_a_held_fill(repo, new_shard, monkeypatch)
+    away = repo.rename(repo.with_name("away"))
+    shard.run("settings", "set", "backup_at=00:00")
+    eventually("it was tried more often than a backup may fail", lambda: logged(shard, "backup.started") > 3)
+    away.rename(repo)
+    eventually("a backup", lambda: "complete" in [each["state"] for each in shard.json("backup", "list")])
+    shard.down()
+    repo.rename(away)
+    third = new_shard("third").up("--from-repo", shard.dir / "repo", standbys=0)
+    assert third.sql(ALL) == rows
+    assert third.sql("SELECT id FROM payments") == [(1,)]
+
+
+def test_a_backup_fetches_no_pages_that_do_not_fit(original, new_shard, monkeypatch, mount, folder):
+    small = on_small_disk(mount, folder, "n1", 96)
+    shard = restored_with_a_held_fill(original[0], new_shard, monkeypatch, small)
+    (folder / "disk/other").write_bytes(bytes(shutil.disk_usage(folder / "disk").free - (12 << 20)))
+    shard.run("settings", "set", "backup_at=00:00")
+    eventually("the backup waits", lambda: logged(shard, "to fetch the other pages"))
+    assert eventually("n1 answers", lambda: absent_bytes(shard)[0]) > 10**7
 
 
 def test_a_read_only_copy_fetches_what_is_read_and_outlasts_its_repository(original, new_shard):

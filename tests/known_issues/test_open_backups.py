@@ -5,7 +5,7 @@ import os
 import shutil
 
 import harness
-from harness import eventually, tideline
+from harness import tideline
 from known_issues import known_issue, shows_the_bug
 
 
@@ -59,19 +59,6 @@ def test_a_finding_that_was_written_without_the_key_does_not_count(new_shard, fo
     standing = shard.json("backup", "report")["standing_failures"]
     with shows_the_bug():
         assert not standing
-
-
-@known_issue("a shard that is restored on demand takes no scheduled backup until its primary is whole")
-def test_the_schedule_runs_during_a_restore_on_demand(lone_node, new_shard, monkeypatch):
-    lone_node.sql("CREATE TABLE t AS SELECT repeat(md5(n::text), 30) FROM generate_series(1, 2000) n")
-    lone_node.run("backup", "create")
-    lone_node.down()
-    monkeypatch.setenv("TIDELINE_FAULTS", "fill.batch=fail")
-    words = ("--from-repo", lone_node.dir / "repo", "--on-demand")
-    shard = new_shard("new").up(*words, standbys=0, settings=["backup_at=00:00", "backup_interval=1s"])
-    assert shard.node("n1")["absent_bytes"] > 0
-    with shows_the_bug():
-        eventually("a backup begins", lambda: list(shard.dir.glob("repo/backups/*")), 5)
 
 
 @known_issue("the backups of an interrupted expiry of 0.4.0 count as broken")

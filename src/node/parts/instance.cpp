@@ -7,6 +7,7 @@
 #include "node/common/time_limit.h"
 #include "node/config/repo_settings.h"
 #include "node/config/settings.h"
+#include "node/parts/backup_reads.h"
 #include "repair/damaged_pages.h"
 #include "replication/page_service.h"
 #include "runtime/fault.h"
@@ -125,7 +126,8 @@ void Instance::serve_copies(PeerServer& server, const std::shared_ptr<repo::Repo
   if (page_service_) return;
   page_service_ = serve_pages(server, cache_->source());
   if (!repository) return;
-  source.pages = &cache_->source();
+  backup_reads_ = std::make_unique<BackupReads>(*cache_, config_.data_dir);
+  source.pages = backup_reads_.get();
   source.checkpoint = [this](Duration spread, const std::stop_token& stop) {
     return cache_->checkpoint(spread, stop);
   };

@@ -98,6 +98,7 @@ class Instance {
   changes::SubscriptionService subscriptions_;
   std::unique_ptr<sql::Engine> sql_;
   std::unique_ptr<PeerService> page_service_;
+  std::unique_ptr<PageSource> backup_reads_;
   repo::BackupSource backup_source_;
   std::unique_ptr<repo::BackupRunner> backups_;
 };

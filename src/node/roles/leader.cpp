@@ -129,10 +129,10 @@ Result<> Leader::run(const std::string& why, Order* order) {
   serve_copies(standing_, links_, service_);
   if (instance.backups() != nullptr) {
     settings_ = std::make_unique<SettingsKeeper::Lead>(links_, log.history());
-    // A backup would fetch absent pages in its own order, ahead of the trees.
+    // A read-only copy fetches only what its clients read.
     const auto schedule = [this] {
-      return storage_.control().state().lacks_pages() ? repo::ScheduleOptions()
-                                                      : schedule_options(links_.settings.current());
+      return storage_.control().state().is_read_only() ? repo::ScheduleOptions()
+                                                       : schedule_options(links_.settings.current());
     };
     const auto retention = [this](WhichRepo which) {
       return std::bind_front(&SettingsKeeper::Lead::retention, settings_.get(), which);
