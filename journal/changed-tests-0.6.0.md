@@ -33,6 +33,7 @@ The expected failures named here are in `tests/known_issues/`. Each passes on 0.
 | `test_an_update_that_waited_keeps_*`, and the issue of effects in joins | Dropped as [no bugs](bugs/conditions-on-other-rows.md) | Both hold, since PostgreSQL's own answer follows its plan. For 25 of 2,500 joins no plan of its own drew as often, and only its manual excuses those |
 | `test_a_timeout_ends_a_cast_to_jsonb` | `LongCallTest.*` count checks in place of time | As strict for the conversion, but with no real session. By hand, a timeout at half of a `jsonb_agg` ended it on time only with the fix |
 | `MemoryTest.RefusesEachKindOfLargeStatement` | Its sixty windows differ | As strict. Equal ones are now computed once, so they no longer test the limit |
+| The same test | Its sixty calls of `unnest` differ | As strict, by its author. Equal ones now run once, as in PostgreSQL |
 | `test_a_damaged_mark_vouches_for_nothing` | Gives the operator's word after removing the mark | Stricter: the node must now ask, and must still have the payment. The operator takes two steps in place of one |
 | `test_a_single_node_restarts_though_the_disk_of_its_mark_is_full` | Its second half stops the node cleanly | As strict about the full disk: the first half still crashes, and the second still waits for room. **The product does less:** after a crash without its mark, a node waits [on purpose](bugs/a-missing-mark-passed-for-none.md) |
 | `test_damage_before_the_last_flush_is_noticed_after_a_reboot`, `test_a_single_node_notices_damage_to_its_last_flush` | Give the operator's word if asked | As strict: the wait for the marks cannot pass them, only damage can. The first one's failure was reproduced with a pause of 2 or 4 s after the payment. The log then opens whole, the node asks for the word, and only then finds a damaged page. Without a pause it found the damage at once, in 12 of 12 runs |

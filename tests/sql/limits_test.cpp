@@ -48,7 +48,8 @@ TEST_F(MemoryTest, RefusesEachKindOfLargeStatement) {
            std::string("SELECT cardinality(array_sort(array_fill(NULL::int, ARRAY[8000000])))"),
            std::string("SELECT to_char(now(), m) FROM big"),
            std::string("SELECT count(m) OVER (ROWS 59 PRECEDING) FROM big, generate_series(1, 60)"),
-           "SELECT " + listed("length(unnest(l))", 60) + " FROM (SELECT ARRAY[m] AS l FROM big) s",
+           "SELECT " + listed("length(unnest(coalesce(l, ARRAY['@'])))", 60) +
+               " FROM (SELECT ARRAY[m] AS l FROM big) s",
            "SELECT count(*) FROM big WHERE " + listed("EXISTS (SELECT FROM big WHERE m > '')", 60, " AND "),
            "COPY (SELECT " + listed("m", 60) + " FROM big) TO STDOUT",
            "SELECT 1 WHERE 1 IN (" + listed("@", 100'000) + ")",

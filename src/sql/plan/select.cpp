@@ -373,6 +373,10 @@ class SelectPlanner final : public BoundSelect, private SelectClauses {
 
   void plan_set_calls() {
     if (!has_set_calls()) return;
+    // As in PostgreSQL, equal calls run once, as for (f()).*, unless every call is a whole target.
+    const bool merges = std::ranges::any_of(targets_, [](const ExprPtr& target) {
+      return target->kind != ExprKind::kSetCall && contains(*target, ExprKind::kSetCall);
+    });
     std::vector<Assignment> calls;
     const auto extract = [&](const ExprPtr& node) -> ExprPtr {
       if (node->kind != ExprKind::kSetCall) return nullptr;
@@ -380,9 +384,15 @@ class SelectPlanner final : public BoundSelect, private SelectClauses {
                               [](const ExprPtr& arg) { return contains(*arg, ExprKind::kSetCall); })) {
         throw unsupported("a set-returning function inside another", node->location);
       }
-      return make_column(node->type, calls.emplace_back(scope_.add_slot(node), scope_.fold(node)).slot);
+      slots_.execution.tick();
+      const bool may_share = merges && !contains(*node, ExprKind::kSubquery);  // There no two are equal.
+      auto call = std::ranges::find_if(
+          calls, [&](const Assignment& earlier) { return may_share && same_expr(*earlier.value, *node); });
+      if (call == calls.end()) call = calls.insert(call, {scope_.add_slot(node), node});
+      return make_column(node->type, call->slot);
     };
     for (ExprPtr& target : targets_) target = rewrite(target, extract);
+    for (Assignment& call : calls) call.value = scope_.fold(call.value);
     root_ = explained(make_set_projection(slots_, std::move(root_), std::move(calls)), "ProjectSet");
   }
 
