@@ -228,6 +228,38 @@ def test_a_corrected_index_stays_right_if_the_last_release_leads_again(new_shard
     assert reads_index(shard, f"{key} = 'a*'")
 
 
+@pytest.mark.parametrize(
+    "key", ["(norm(x))", "(n, norm(x))", "(n) WHERE norm(x) = 'A'", "(upper(x), n) WHERE norm(x) = 'A'"]
+)
+def test_the_last_release_changes_no_function_of_a_corrected_index(new_shard, key):
+    def restart():
+        shard.run("cluster", "stop", "n1")
+        shard.run("cluster", "start", "n1")
+        shard.primary()
+
+    function = """CREATE OR REPLACE FUNCTION norm(x text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN {}(x); EXCEPTION WHEN data_exception THEN RETURN NULL; END'"""
+    condition, definition = (
+        "n = 1 AND norm(x) = 'A' AND upper(x) = 'A'",
+        "SELECT pg_get_indexdef('by_key'::regclass)",
+    )
+    shard = upgraded(new_shard, f"CREATE TABLE t AS SELECT 1 AS n, 'a' AS x; {function.format('upper')}")
+    shard.sql(f"CREATE UNIQUE INDEX by_key ON t {key}")
+    written = shard.sql(definition)
+    assert written[0][0].count("norm(x)") == 1 and "random" not in written[0][0]
+    with running_release("0.5.0"):
+        restart()
+        assert state_of(shard, function.format("lower")) == "0A000"
+        assert state_of(shard, "DROP FUNCTION norm") == "2BP01"
+        assert state_of(shard, "INSERT INTO t VALUES (1, 'A')") == "0A000"
+        assert not reads_index(shard, condition)
+        assert shard.sql(f"SELECT x FROM t WHERE {condition}") == [("a",)]
+    restart()
+    assert shard.sql(definition) == written
+    assert state_of(shard, "INSERT INTO t VALUES (1, 'A')") == "23505"
+    assert reads_index(shard, condition)
+
+
 def test_a_grouped_view_keeps_the_column_of_using_in_a_subquery(new_shard):
     view = "SELECT (SELECT {} > 0) AS x, count(*) FROM a JOIN b USING (id) GROUP BY a.id"
     tables = "CREATE TABLE a AS SELECT 1 AS id; CREATE TABLE b AS SELECT unnest(ARRAY[1.0, 1.00]) AS id"

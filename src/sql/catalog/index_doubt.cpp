@@ -1,5 +1,7 @@
 #include "sql/catalog/index_doubt.h"
 
+#include <charconv>
+
 #include "sql/catalog/old_patterns.h"
 #include "sql/catalog/routine.h"
 #include "sql/parser/tokens.h"
@@ -10,11 +12,17 @@ namespace {
 
 constexpr std::string_view kFence = "needs 0.6.0: ";
 
-void for_each_text(Index& index, const auto& visit) {
-  if (index.predicate) visit(index.predicate.text);
-  for (KeyPart& part : index.parts) {
-    if (part.expression) visit(part.expression.text);
-  }
+// The first part's text becomes one that cannot be parsed, and that holds itself and the predicate. The
+// stored predicate is one that no query implies. It mentions both, so that what they use still cannot be
+// changed.
+void add_fence(Index& index) {
+  std::string& first = index.parts.front().expression.text;
+  std::string& predicate = index.predicate.text;
+  std::string never = "random() < 0";
+  if (!first.empty()) never += fmt::format(" AND ({}) IS NULL", first);
+  if (!predicate.empty()) never += fmt::format(" AND ({})", predicate);
+  first = fmt::format("{}{}:{}{}", kFence, first.size(), first, predicate);
+  predicate = std::move(never);
 }
 
 // Finds in a body a pattern that is no literal, or a row that is made in a comparison. A string is the word
@@ -170,16 +178,20 @@ void find_doubts(Table& table, const Catalog& catalog) {
 Table with_fences(Table table, const Catalog& catalog) {
   if (table.is_partitioned() || table.persistence == Persistence::kTemporary) return table;
   for (Index& index : table.indexes) {
-    if (index.vouched_for && Signs(catalog, index).doubt() > IndexDoubt::kSlight)
-      for_each_text(index, [](std::string& text) { text.insert(0, kFence); });
+    if (index.vouched_for && Signs(catalog, index).doubt() > IndexDoubt::kSlight) add_fence(index);
   }
   return table;
 }
 
 void remove_fences(Index& index) {
-  for_each_text(index, [](std::string& text) {
-    if (text.starts_with(kFence)) text.erase(0, kFence.size());
-  });
+  if (index.parts.empty() || !index.parts.front().expression.text.starts_with(kFence)) return;
+  std::string& first = index.parts.front().expression.text;
+  std::string_view rest = std::string_view(first).substr(kFence.size());
+  std::size_t size = 0;
+  rest.remove_prefix(std::from_chars(rest.begin(), rest.end(), size).ptr - rest.begin());
+  if (!rest.starts_with(':') || size >= rest.size()) return;  // It stays unbound.
+  index.predicate.text = rest.substr(1 + size);
+  first = std::string(rest.substr(1, size));
 }
 
 }  // namespace tideline::sql
