@@ -12,4 +12,4 @@
 
 **Rejected.** Adding only the new objects to the old catalog: they may refer to columns and indexes that it lacks. Reading no index at all: each lookup would scan its table after any DDL.
 
-**Open.** System views follow the newest definitions too, where PostgreSQL's follow the snapshot. A fix would keep both catalogs in the statement's frame, and was not attempted. `test_a_stable_function_lists_no_table_that_its_statement_has_made` is expected to fail.
+**Later.** That fix made [system views list the newer tables](stable-function-listed-a-newer-table.md).

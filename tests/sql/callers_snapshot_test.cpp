@@ -75,6 +75,19 @@ TEST_F(NewerDefinitionTest, ShowsWithoutTheNewerRows) {
             "1");
 }
 
+TEST_F(NewerDefinitionTest, SystemViewsListWhatTheSnapshotHas) {
+  EXPECT_EQ(after("CREATE TABLE made ()", "SELECT count(*) FROM pg_class WHERE relname = 'made'"), "0");
+  EXPECT_EQ(after("DROP TABLE t", "SELECT count(*) FROM pg_tables WHERE tablename = 't'"), "1");
+  EXPECT_EQ(after("ALTER TABLE t RENAME n TO m",
+                  "SELECT column_name FROM information_schema.columns WHERE table_name = 't'"),
+            "n");
+  given(R"(BEGIN; CREATE TABLE made_before ();
+           DECLARE c CURSOR FOR SELECT ask($$SELECT max(relname) FROM pg_class WHERE relname ~ '^made'$$);
+           CREATE TABLE made_later ())");
+  expect({{"FETCH c", "made_before"},
+          {"SELECT ask($$SELECT max(relname) FROM pg_class WHERE relname ~ '^made'$$)", "made_later"}});
+}
+
 TEST_F(NewerDefinitionTest, ARewrittenTableIsRefused) {
   EXPECT_EQ(after("UPDATE t SET n = 2; ALTER TABLE t ALTER n TYPE text", "TABLE t"), "0A000");
 }

@@ -100,7 +100,9 @@ CatalogView Runtime::load_own_catalog(const txn::Snapshot& snapshot, const Catal
 }
 
 CatalogView Runtime::view_for_earlier(const txn::Snapshot& snapshot) {
-  const CatalogPtr seen = load_catalog(transaction, snapshot, frame_->view_.catalog.get());
+  const auto of_snapshot =
+      std::make_shared<CatalogView>(load_own_catalog(snapshot, frame_->view_.catalog.get()));
+  const CatalogPtr& seen = of_snapshot->catalog;
   const txn::Snapshot present = must(transaction.snapshot());
   CatalogView view = load_own_catalog(present, seen.get());
   std::set<TreeId> own_loads;
@@ -109,7 +111,13 @@ CatalogView Runtime::view_for_earlier(const txn::Snapshot& snapshot) {
   }
   view.newer_trees =
       std::make_shared<NewerTrees>(find_newer_trees(transaction, present, *seen, *view.catalog, own_loads));
+  view.of_snapshot = of_snapshot;
   return view;
+}
+
+const Catalog& Runtime::listed_catalog(const CatalogPtr& planned) const {
+  const CatalogView& view = frame_->view_;
+  return view.of_snapshot && view.catalog == planned ? *view.of_snapshot->catalog : *planned;
 }
 
 void Runtime::refresh(CatalogView& view, const txn::Snapshot& snapshot) {

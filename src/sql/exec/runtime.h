@@ -148,6 +148,8 @@ class Runtime final : public Environment {
   void take_newest_catalog();
   // For a stable function: catalog() becomes the one that its queries would have.
   void take_own_definitions();
+  // What system views list for a plan of that catalog. In a stable function, they lack the newer definitions.
+  [[nodiscard]] const Catalog& listed_catalog(const CatalogPtr& planned) const;
   // Whether a subscription writes through this session.
   [[nodiscard]] bool is_replica() const { return settings.effects().is_replica; }
   // Whether the statement stands for one row's change on a publisher. It then changes one row at most, even

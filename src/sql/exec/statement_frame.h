@@ -39,6 +39,7 @@ struct CatalogView {
   // sees.
   std::optional<std::pair<std::uint64_t, std::uint64_t>> only_for;
   std::shared_ptr<const NewerTrees> newer_trees;
+  std::shared_ptr<const CatalogView> of_snapshot;
   std::shared_ptr<MemoryCharge> memory;  // Unless it is a committed version, which sessions share.
 };
 

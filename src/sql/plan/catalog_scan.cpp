@@ -26,7 +26,8 @@ class CatalogScan final : public Operator {
       if (value.is_null()) return;
       selection_.equal.push_back({equality->args[0]->index, equality->comparator, OwnedValue(value)});
     }
-    view_.produce(*execution().catalog, runtime(), selection_, [this](std::span<const Value> row) {
+    const Catalog& listed = runtime().listed_catalog(execution().catalog);
+    view_.produce(listed, runtime(), selection_, [this](std::span<const Value> row) {
       for (const Value value : row) values_.push_back(value.copy_to(arena_));
       values_.push_back(Value::integer(view_.oid));
     });
