@@ -9,9 +9,3 @@
 **Test.** `test_a_write_that_fails_returns_no_row`.
 
 **Cost.** Returned rows are copied once more, and many of them spill to disk. This was not measured.
-
-## Another difference at those seeds, which stays
-
-`test_concurrent_schedules[cascading triggers]` fails within seeds 31000 to 31009: PostgreSQL deadlocks, and Tideline runs both statements. Timing has no part in it.
-When a transaction updates a row for the second time, PostgreSQL checks its foreign keys even if they are unchanged, and so locks the parent.
-`KeyWatcher::updated` leaves that out on purpose. The key is still safe, since whoever removes the parent finds the child. To follow PostgreSQL would only add waits and deadlocks.

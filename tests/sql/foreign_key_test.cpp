@@ -27,6 +27,21 @@ TEST_F(ForeignKeyTest, AHotParentMakesNoChildWait) {
           {"UPDATE accounts SET code = 5 WHERE id = 1", "55P03"}});
 }
 
+TEST_F(ForeignKeyTest, ASecondUpdateOfAChildHoldsItsParent) {
+  given("INSERT INTO entries SELECT n, 1 + n / 100 FROM generate_series(1, 100) n");
+  given("ALTER TABLE entries ADD memo text");
+  for (const std::string_view rows : {"id = 100", "true"}) {  // The second are written in batches.
+    const std::string_view lock = "SELECT id FROM accounts WHERE id = 2 FOR UPDATE NOWAIT";
+    ASSERT_EQ(first("BEGIN; UPDATE entries SET memo = 'a' WHERE id = 100"), "UPDATE 1");
+    EXPECT_EQ(second(lock), "2");
+    ASSERT_EQ(first(fmt::format("UPDATE entries SET memo = 'b' WHERE {}", rows)),
+              rows == "true" ? "UPDATE 100" : "UPDATE 1");
+    EXPECT_EQ(second(lock), "55P03") << rows;
+    EXPECT_EQ(second("SELECT id FROM accounts WHERE id = 1 FOR UPDATE NOWAIT"), "1");
+    ASSERT_EQ(first("ROLLBACK"), "ROLLBACK");
+  }
+}
+
 TEST_F(ForeignKeyTest, AnErasureWaitsForEverySharerAndLetsThemWrite) {
   ASSERT_EQ(first("BEGIN; INSERT INTO entries VALUES (1, 1)"), "INSERT 0 1");
   ASSERT_EQ(second("BEGIN; INSERT INTO entries VALUES (2, 1); UPDATE accounts SET balance = 1"), "UPDATE 2");

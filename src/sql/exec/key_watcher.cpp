@@ -183,10 +183,8 @@ void KeyWatcher::updated(const RowChange& change) {
   for (const Watch& watch : as_child_) {
     if (own && watch.needs_parent(after))
       execution_.runtime().events.mark_pending(watch.child_written(table_));
-    // An earlier event would not find a row that has moved. PostgreSQL checks any second write, which shows
-    // only on a row that was never checked.
-    if ((own && (change.moved || watch.key->not_valid)) || moves_turn(watch, change) ||
-        (watch.assigned && !std::ranges::all_of(watch.columns, is_equal)))
+    // As in PostgreSQL, any second write is checked. An earlier event would not find a row that has moved.
+    if (own || (watch.assigned && !std::ranges::all_of(watch.columns, is_equal)))
       add_for_child(watch, change);
   }
 }

@@ -151,6 +151,7 @@ class RowChanger : public TargetOperator {
 
  protected:
   [[nodiscard]] virtual bool can_defer() const = 0;
+  [[nodiscard]] virtual bool can_defer_row() const { return true; }
   virtual void defer() = 0;
 
   RowOutcome counted(RowOutcome outcome) {
@@ -168,6 +169,10 @@ class RowChanger : public TargetOperator {
     while (input().next()) {
       if (writers().is_partitioned() && !enter_leaf_of_input()) {
         act_again(Bytes(slots()[target().source.key.value_or(0)].as_bytes()));
+        continue;
+      }
+      if (!can_defer_row()) {
+        act_again(Bytes(target().scan->row().key));
         continue;
       }
       defer();
@@ -223,11 +228,11 @@ class Update final : public RowChanger {
   RowOutcome act(txn::Row& row) override { return counted(updater_.update(row)); }
   [[nodiscard]] txn::RowLock lock_mode() const override { return writer().update_lock(); }
   [[nodiscard]] bool can_defer() const override {
-    // A batch would not move the checks of its rows to their new turns.
-    if (runtime().events.has_deferrable_triggers() &&
-        std::ranges::any_of(table().foreign_keys, &ForeignKey::deferrable))
-      return false;
     return can_defer_ && (table().partition_of == 0 || writer().can_defer_updates());
+  }
+  // A batch would not check the keys of a child that is written again.
+  [[nodiscard]] bool can_defer_row() const override {
+    return table().foreign_keys.empty() || !execution().transaction().wrote(target().scan->row().header);
   }
   void defer() override { updater_.defer(target().scan->row()); }
 
