@@ -4,6 +4,7 @@ import asyncio
 
 import asyncpg
 import psycopg
+from harness import running_release
 from known_issues import known_issue, shows_the_bug
 
 
@@ -22,9 +23,14 @@ def asyncpg_outcome(shard, statement, *arguments):
     return asyncio.run(ask())
 
 
-@known_issue("the oid of a composite type does not fit asyncpg's signed number")
-def test_asyncpg_sends_a_nested_row(lone_node):
-    lone_node.sql("CREATE TYPE cash AS (units int); CREATE TYPE leg AS (account int, moved cash)")
-    account = asyncpg_outcome(lone_node, "SELECT ($1::leg).account", (7, (100,)))
+@known_issue("a composite type of 0.5.0 keeps its oid, which does not fit asyncpg's signed number")
+def test_asyncpg_sends_a_nested_row_of_the_last_release(new_shard):
+    with running_release("0.5.0"):
+        shard = new_shard().up(standbys=0)
+        shard.sql("CREATE TYPE cash AS (units int); CREATE TYPE leg AS (account int, moved cash)")
+        shard.run("cluster", "stop", "n1")
+    shard.run("cluster", "start", "n1")
+    shard.primary()
+    account = asyncpg_outcome(shard, "SELECT ($1::leg).account", (7, (100,)))
     with shows_the_bug():
         assert account == 7

@@ -69,8 +69,9 @@ std::optional<NamedType> type_with_oid(const Catalog& catalog, Oid oid) {
   if (oid >= kFirstRowType && fields_of_row(catalog, TypeId{oid})) return NamedType{TypeId{oid}};
   if (const UserType* type = find_user_type(catalog, oid)) return type->meaning();
   const UserType* element = find_user_type(catalog, oid - 1);
-  if (element == nullptr || element->is_domain() || element->is_composite()) return std::nullopt;
-  return NamedType{TypeId{oid}};
+  if (element == nullptr || element->is_domain()) return std::nullopt;
+  const NamedType array{array_of(element->meaning().type.id)};
+  return array.oid() == oid ? std::optional(array) : std::nullopt;
 }
 
 void check_domain(const Catalog& catalog, Oid domain, Value value, const EvalContext& context) {

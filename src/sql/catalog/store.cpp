@@ -247,7 +247,8 @@ bool CatalogCache::may_keep_idle(const CatalogPtr& catalog) {
 }
 
 Oid CatalogWriter::new_oid() {
-  const auto oid = must(transaction_.next_value(kOidSequence, {.start = kFirstUserOid, .max = INT32_MAX}));
+  const auto oid =
+      must(transaction_.next_value(kOidSequence, {.start = kFirstUserOid, .max = kFirstShownDefiner - 1}));
   if (!oid) throw SqlError(sqlstate::kLimitExceeded, "the database has used up its object identifiers");
   return static_cast<Oid>(*oid);
 }

@@ -18,7 +18,12 @@ constexpr SqlState kDuplicateFunction = "42723";
 
 // Among the names of its schema's relations. None of those is so long.
 std::string claimed_name(const Routine& routine) {
-  return fmt::format("{:{}}{}({})", "", kMaxNameBytes, routine.name, fmt::join(routine.signature(), ","));
+  std::vector<Oid> types;  // This name is stored, so they are not those that clients see.
+  for (const RoutineParameter& parameter : routine.parameters) {
+    const NamedType& named = parameter.type;
+    if (parameter.is_input()) types.push_back(named.domain != 0 ? named.domain : named.type.oid());
+  }
+  return fmt::format("{:{}}{}({})", "", kMaxNameBytes, routine.name, fmt::join(types, ","));
 }
 
 std::string word_for(PgQuery__ObjectType kind) { return enum_name(pg_query__object_type__descriptor, kind); }

@@ -54,6 +54,7 @@ void create_composite(SchemaChange& change, const Node& node) {
     throw SqlError(sqlstate::kTooManyColumns, "types can have at most {} attributes", kMaxColumns);
   UserType type = new_type(change, {change.runtime, *node.composite_type_stmt->typevar});
   require_upgraded_shard(change.runtime, "CREATE TYPE ... AS");
+  if (type.oid < kDefinerLimit - kFirstShownDefiner) type.oid += kFirstShownDefiner;
   for (const Node* item : columns) {
     const PgQuery__ColumnDef& column = *item->column_def;
     refuse_other_fields(column.base, {"colname", "type_name", "is_local"});

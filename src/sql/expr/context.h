@@ -23,7 +23,7 @@ struct NamedType {
   Oid domain = 0;  // Whose base type that is.
 
   bool operator==(const NamedType&) const = default;
-  [[nodiscard]] Oid oid() const { return domain != 0 ? domain : type.oid(); }
+  [[nodiscard]] Oid oid() const { return domain != 0 ? domain : shown_oid(type.id); }
 };
 
 // Whom long work answers to.

@@ -434,7 +434,7 @@ Outcome<StatementDescription> Connection::describe_statement(std::string_view st
     if (prepared.needs_describe) prepared.needs_describe = false;
     StatementDescription description;
     for (const TypeId type : prepared.parameters.types)
-      description.parameter_types.push_back(static_cast<Oid>(type));
+      description.parameter_types.push_back(shown_oid(type));
     if (prepared.columns) description.columns = results_.describe(*prepared.columns);
     return description;
   });

@@ -21,7 +21,7 @@ const std::vector<ColumnDescription>& ResultEncoder::describe(std::span<const Ou
     description_[i] = {column.name,
                        column.table,
                        column.column_number,
-                       column.type.oid(),
+                       shown_oid(column.type.id),
                        declared_length(column.type.id),
                        column.type.modifier,
                        format_of(formats, i)};

@@ -98,7 +98,7 @@ SystemView pg_class() {
       .column("reltuples", kFloat4, Value::real(-1))  // Never counted.
       .columns({"relpages", "relallvisible", "relallfrozen"}, kInt4, 0)
       .column("reltype", kOid,
-              [](Relation r) { return r->has_row_type() ? static_cast<Oid>(row_type_of(r->oid)) : 0; })
+              [](Relation r) { return r->has_row_type() ? shown_oid(row_type_of(r->oid)) : 0; })
       .columns({"reloftype", "reltablespace", "reltoastrelid", "relfrozenxid", "relminmxid"}, kOid, 0)
       .columns({"relisshared", "relrowsecurity", "relforcerowsecurity"}, kBool, false)
       .column("relhassubclass", kBool,
@@ -132,7 +132,8 @@ SystemView pg_attribute() {
       .column("attnum", kInt2, [](R r) { return r.attribute.number; })
       .column("atttypmod", kInt4,
               [](R r, const Reader& reader) {
-                return type_oid_of(r, reader) == r.attribute.type.oid() ? r.attribute.type.modifier : -1;
+                return type_oid_of(r, reader) == shown_oid(r.attribute.type.id) ? r.attribute.type.modifier
+                                                                                : -1;
               })
       .column("attndims", kInt2,
               [](R r) {

@@ -118,8 +118,7 @@ SystemView pg_proc() {
               [](R r) {
                 const auto last =
                     std::ranges::find(r->parameters, ParameterMode::kVariadic, &RoutineParameter::mode);
-                return last == r->parameters.end() ? 0
-                                                   : static_cast<Oid>(info_of(last->type.type.id).element);
+                return last == r->parameters.end() ? 0 : shown_oid(info_of(last->type.type.id).element);
               })
       .column("prosupport", kRegproc, 0)
       .column("prokind", kChar, &ListedRoutine::kind)

@@ -45,9 +45,9 @@ std::vector<ListedType> list_types(const Catalog& catalog, Environment& /*enviro
   for (const auto& [oid, relation] : listing_of(catalog).relations) {
     if (!relation.has_row_type()) continue;
     const TypeInfo row = info_of(row_type_of(oid));
-    all.push_back({static_cast<Oid>(row.id), std::string(relation.name), row, nullptr, &relation});
-    all.push_back({static_cast<Oid>(row.array), fmt::format("_{}", relation.name), info_of(row.array),
-                   nullptr, &relation});
+    all.push_back({shown_oid(row.id), std::string(relation.name), row, nullptr, &relation});
+    all.push_back(
+        {shown_oid(row.array), fmt::format("_{}", relation.name), info_of(row.array), nullptr, &relation});
   }
   for (const auto& [oid, type] : catalog.types) {
     if (type->is_composite()) continue;
@@ -59,7 +59,7 @@ std::vector<ListedType> list_types(const Catalog& catalog, Environment& /*enviro
 
 SystemView pg_type() {
   using R = const ListedType&;
-  const auto oid_of = [](TypeId type) { return type == kUnknown ? 0 : static_cast<Oid>(type); };
+  const auto oid_of = [](TypeId type) { return type == kUnknown ? 0 : shown_oid(type); };
   const auto has_default = [](R r) { return r.is_domain() && r.user->default_value; };
   return ViewBuilder<ListedType>(kPgTypeOid, "pg_type", list_types)
       .column("oid", kOid, &ListedType::oid)

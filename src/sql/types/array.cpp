@@ -257,7 +257,7 @@ void write_array_binary(TypeId element, Value array, const FormatContext& contex
   const std::vector<Value> elements = array_elements(array);
   put_big_endian<std::int32_t>(elements.empty() ? 0 : 1, out);
   put_big_endian<std::int32_t>(std::ranges::any_of(elements, &Value::is_null) ? 1 : 0, out);
-  put_big_endian(static_cast<Oid>(element), out);
+  put_big_endian(shown_oid(element), out);
   if (elements.empty()) return;
   put_big_endian(static_cast<std::int32_t>(elements.size()), out);
   put_big_endian(ArrayReader(array).lower_bound(), out);

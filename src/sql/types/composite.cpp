@@ -205,7 +205,7 @@ void write_composite_binary(TypeId type, Value row, const FormatContext& context
     // Drivers compare it with what the catalog says.
     const auto declared = std::ranges::find(of_domains, field.name, &CompositeField::name);
     const bool has_domain = declared != of_domains.end() && declared->type.id == field.type;
-    put_big_endian(has_domain ? declared->domain : static_cast<Oid>(field.type), out);
+    put_big_endian(has_domain ? declared->domain : shown_oid(field.type), out);
     put_big_endian(field.value.is_null() ? UINT32_MAX : static_cast<std::uint32_t>(bytes.size()), out);
     out += bytes;
   }

@@ -172,7 +172,7 @@ std::string type_name(Type type, const FormatContext* names) {
 }
 
 TypeId row_type_of(Oid definer) {
-  if (definer >= kFirstRowType / 2)
+  if (definer >= kDefinerLimit)
     throw SqlError(sqlstate::kLimitExceeded, "the database has used up its identifiers for row types");
   return TypeId{kFirstRowType + 2 * definer};
 }

@@ -66,6 +66,14 @@ inline constexpr Oid kFirstRowType = Oid{1} << 31;
 [[nodiscard]] constexpr Oid definer_of_row(TypeId type) {
   return (static_cast<Oid>(type) - kFirstRowType) / 2;
 }
+// asyncpg cannot send a number of the upper half. So since 0.6.0 a composite type's own oid lies in this
+// band, and clients know the type by that. What is stored keeps the row's number, which 0.5.0 reads.
+inline constexpr Oid kFirstShownDefiner = Oid{7} << 27;
+inline constexpr Oid kDefinerLimit = kFirstRowType / 2;
+[[nodiscard]] constexpr Oid shown_oid(TypeId type) {
+  const auto number = static_cast<Oid>(type);
+  return number >= kFirstRowType + 2 * kFirstShownDefiner ? definer_of_row(type) + number % 2 : number;
+}
 inline constexpr TypeId kRecordArray{2287};
 // Whether it is a record, such a row, or an array of either.
 [[nodiscard]] constexpr bool holds_composites(TypeId type) {

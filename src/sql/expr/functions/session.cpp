@@ -73,7 +73,7 @@ void add_session_functions(FunctionTable& table) {
   table.add("pg_sleep", {kFloat8}, kVoid, sleep).changing();
   table
       .add("pg_typeof", {kAnyType}, kRegtype,
-           [](const Call& c) { return Value::integer(static_cast<Oid>(c.type_of(0))); })
+           [](const Call& c) { return Value::integer(shown_oid(c.type_of(0))); })
       .stable()
       .taking_nulls();
 
