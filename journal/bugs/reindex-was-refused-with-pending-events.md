@@ -4,6 +4,6 @@
 
 **Cause.** It shared the check of `ALTER TABLE`.
 
-**Fix.** Waiting events name their rows by keys, which a rebuild keeps, so they no longer bar it. Inside a trigger they still do, since a running action holds on to the old trees.
+**Fix.** Waiting events name their rows by keys, which a rebuild keeps, so they no longer bar it. At first they still did inside any trigger. Now only a foreign key's action that is changing the table does, since it holds on to the old trees.
 
 **Test.** `tests/differential/cases/reindex_with_events.sql`.

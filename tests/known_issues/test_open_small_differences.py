@@ -1,17 +1,7 @@
-"""Open differences from PostgreSQL in codes and listings."""
+"""Open differences from PostgreSQL in listings."""
 
-import psycopg
-import pytest
 from harness import connect
 from known_issues import known_issue, shows_the_bug
-
-
-@known_issue("every name that SET CONSTRAINTS cannot defer gives 42704")
-def test_set_constraints_names_a_missing_schema(lone_node):
-    with connect(lone_node.conninfo()) as session, pytest.raises(psycopg.Error) as refused:
-        session.execute("SET CONSTRAINTS nowhere.held DEFERRED")
-    with shows_the_bug():
-        assert refused.value.sqlstate == "3F000"
 
 
 @known_issue("a lock of rows takes the table's lock as a write does")

@@ -54,6 +54,25 @@ TEST_F(OnlineIndexTest, TakesInWhatIsWrittenBetweenItsScanAndItsLoad) {
           {"DELETE FROM t", "DELETE 9"}});
 }
 
+TEST_F(OnlineIndexTest, OutlastsWhatRenewsItsTreeBetweenItsTransactions) {
+  TestSession builder(node);
+  for (const std::string renewal :
+       {"REINDEX INDEX t_pkey", "REINDEX TABLE t", "ALTER TABLE t ALTER n TYPE int8"}) {
+    const std::string lock = "BEGIN; LOCK t IN SHARE UPDATE EXCLUSIVE MODE";
+    given(lock);
+    auto built = blocked(builder, "CREATE UNIQUE INDEX CONCURRENTLY i ON t (code) INCLUDE (n)");
+    auto locked = blocked(other, lock);  // It comes between the build's two transactions.
+    given("COMMIT");
+    EXPECT_EQ(locked.get(), "LOCK TABLE");
+    EXPECT_EQ(other(renewal + "; UPDATE t SET code = code + 10 WHERE id = 1; COMMIT"), "COMMIT");
+    EXPECT_EQ(built.get(), "CREATE INDEX") << renewal;
+    expect({{kIsValid, "t"},
+            {kIndexMatches, "t"},
+            {"INSERT INTO t VALUES (50, 5)", "23505"},
+            {"DROP INDEX i", "DROP INDEX"}});
+  }
+}
+
 TEST_F(OnlineIndexTest, ADuplicateFailsWhicheverComesSecond) {
   EXPECT_EQ(build_around("index.loaded", "INSERT INTO t VALUES (10, 1)"), "CREATE INDEX");
   EXPECT_EQ(other.error.sqlstate, "23505");

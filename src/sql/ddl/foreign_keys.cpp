@@ -184,9 +184,20 @@ std::set<Oid> drop_keys_of(SchemaChange& change, std::vector<Oid> children, Oid 
   return detached;
 }
 
+bool is_constraint_of_domain(const Catalog& catalog, Oid schema, std::string_view name) {
+  return std::ranges::any_of(catalog.types, [&](const auto& entry) {
+    const UserType& type = *entry.second;
+    return type.schema == schema && ((type.not_null.oid != 0 && type.not_null.name == name) ||
+                                     std::ranges::count(type.checks, name, &Check::name) > 0);
+  });
+}
+
 // The first that has a constraint of that name.
 Oid schema_of_constraint(const Runtime& runtime, const Catalog& catalog, const PgQuery__RangeVar& name) {
+  if (*name.schemaname != '\0' && !runtime.schema_named(catalog, name.schemaname))
+    throw SqlError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name.schemaname);
   for (const Oid schema : runtime.schemas_meant(catalog, name.schemaname)) {
+    if (is_constraint_of_domain(catalog, schema, name.relname)) return schema;
     for (const auto& [oid, table] : catalog.tables) {
       if (table->schema == schema && table->has_constraint(name.relname)) return schema;
     }
@@ -498,6 +509,10 @@ void set_constraints(Runtime& runtime, const PgQuery__ConstraintsSetStmt& statem
   for (const Node* node : NODES(statement, constraints)) {
     const std::string name = node->range_var->relname;
     const Oid schema = schema_of_constraint(runtime, *catalog, *node->range_var);
+    const auto not_deferrable = [&] {
+      return SqlError(sqlstate::kWrongObjectType, "constraint \"{}\" is not deferrable", name);
+    };
+    if (deferred && is_constraint_of_domain(*catalog, schema, name)) throw not_deferrable();
     for (const auto& [oid, table] : catalog->tables) {
       if (table->schema != schema || !table->has_constraint(name)) continue;
       const auto key = std::ranges::find(table->foreign_keys, name, &ForeignKey::name);
@@ -507,7 +522,7 @@ void set_constraints(Runtime& runtime, const PgQuery__ConstraintsSetStmt& statem
       } else if (trigger != table->triggers.end() && trigger->deferrable) {
         add_with_heirs(*table, &Table::triggers, trigger->oid);
       } else if (deferred) {
-        throw SqlError(sqlstate::kWrongObjectType, "constraint \"{}\" is not deferrable", name);
+        throw not_deferrable();
       }
     }
   }

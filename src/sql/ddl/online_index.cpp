@@ -130,12 +130,12 @@ class Backfill {
   Lsn last_mark_;
 };
 
-// Nothing if the index has been dropped or rebuilt since.
+// Nothing if the index has been dropped since.
 std::optional<Table> lock_build(SchemaChange& change, const IndexBuild& build) {
   change.lock_for_long(build.table);
   change.lock(build.table, txn::LockMode::kRead);
   const Table* table = change.catalog().find_table(build.table);
-  if (table == nullptr || std::ranges::count(table->indexes, build.tree, &Index::tree) == 0)
+  if (table == nullptr || std::ranges::count(table->indexes, build.index, &Index::oid) == 0)
     return std::nullopt;
   return *table;
 }
@@ -146,9 +146,12 @@ void end_build(Runtime& runtime, const IndexBuild& build, IndexState outcome) {
   // Only the waits may be begun again, not the build.
   std::optional<Table> table;
   SchemaChange::run_giving_way(runtime, [&](SchemaChange& attempt) { table = lock_build(attempt, build); });
-  if (!table)
-    throw SqlError(sqlstate::kSerializationFailure, "the index was dropped or rebuilt concurrently");
-  Index& index = *std::ranges::find(table->indexes, build.tree, &Index::tree);
+  if (!table) throw SqlError(sqlstate::kSerializationFailure, "the index was dropped concurrently");
+  // Between the two transactions, another may have given it a new tree, or ended its build.
+  Index& index = *std::ranges::find(table->indexes, build.index, &Index::oid);
+  if (index.is_valid()) return;
+  if (index.state == IndexState::kAbandoned)
+    throw SqlError(sqlstate::kSerializationFailure, "a concurrent build of the index has failed");
   if (outcome == IndexState::kValid) Backfill(runtime, *table, index).run();
   index.state = outcome;
   SchemaChange(runtime).save(*table);

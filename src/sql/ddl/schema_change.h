@@ -207,7 +207,7 @@ void set_comment(SchemaChange& change, const PgQuery__CommentStmt& statement);
 // An index that writers keep in step once its transaction has committed, but that lacks older rows.
 struct IndexBuild {
   Oid table;
-  TreeId tree;
+  Oid index;
 };
 struct TransactionControl;
 // Nothing if there is nothing to do.

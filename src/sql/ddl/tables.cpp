@@ -226,7 +226,7 @@ std::pair<Table, Oid> lock_to_reindex(SchemaChange& change, const PgQuery__Reind
 IndexBuild save_unbuilt(TableEditor& editor, Index& index) {
   index.state = IndexState::kBuilding;
   editor.save();
-  return {editor.table().oid, index.tree};
+  return {editor.table().oid, index.oid};
 }
 
 void change_sequence_owner(SchemaChange& change, Sequence sequence, NodeList commands) {
@@ -379,7 +379,9 @@ void reindex(SchemaChange& change, const PgQuery__ReindexStmt& statement) {
     }
   };
   // Events that only wait name their rows by keys, which stay. One that is running holds on to the old trees.
-  const bool is_at_rest = change.runtime.trigger_depth == 0 && !change.runtime.is_in_use(table);
+  const auto is_acted_on = [&](const Table* each) { return change.runtime.events.is_acting_on(*each); };
+  const bool is_at_rest =
+      std::ranges::none_of(tree_of(change.catalog(), table), is_acted_on) && !change.runtime.is_in_use(table);
   TableEditor editor(change, std::move(table), is_at_rest ? TableEditor::kMayBeInUse : "REINDEX");
   rebuild(editor);
   editor.pass_down(rebuild);

@@ -49,3 +49,11 @@ CREATE CONSTRAINT TRIGGER paid AFTER INSERT ON dues INITIALLY DEFERRED FOR EACH 
 BEGIN; INSERT INTO dues VALUES (NULL); DECLARE held CURSOR WITH HOLD FOR SELECT count_payers(); COMMIT
 FETCH held
 CLOSE held; DROP TABLE dues, annex.fines, payers; DROP SCHEMA annex; DROP FUNCTION add_payer, count_payers
+-- A missing schema, and the constraints of a domain.
+CREATE DOMAIN counted AS int CONSTRAINT is_given NOT NULL CONSTRAINT is_positive CHECK (VALUE > 0)
+SET CONSTRAINTS nowhere.owed DEFERRED
+SET CONSTRAINTS public.owed DEFERRED
+SET CONSTRAINTS is_given DEFERRED
+SET CONSTRAINTS public.is_positive DEFERRED
+SET CONSTRAINTS is_positive IMMEDIATE
+DROP DOMAIN counted

@@ -335,13 +335,14 @@ Value read_time(const Call& call) {
     return TimeReader(call.text(0), zone).read(pattern.parts, call.environment());
   });
   settle_hour(given);
-  const std::int64_t date = checked_date(date_of(given, call.text(0)));
+  const std::int64_t day = date_of(given, call.text(0));
   const std::int64_t time = time_of_day(given, call.text(0));
   const std::int64_t hours = given[kZoneHour];
   const std::int64_t minutes = given[kZoneMinute];
   if (given.zone_sign != 0 && (std::min(hours, minutes) < 0 || hours > kMostZoneHours || minutes >= 60))
     throw SqlError(sqlstate::kInvalidTimeZoneDisplacement, "time zone displacement out of range: \"{}\"",
                    call.text(0));
+  const std::int64_t date = checked_date(day);
   if (call.result_type() == TypeId::kDate) return Value::integer(date);
 
   const std::int64_t local = checked_timestamp(Int128{date} * kMicrosPerDay + time);
