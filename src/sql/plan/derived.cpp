@@ -74,8 +74,11 @@ class SetOperation final : public Derived {
 
  private:
   [[nodiscard]] Demand of_branches(const Demand& demand) const {
+    std::vector<ExprPtr> conditions = demand.conditions;
+    if (select_.op == PG_QUERY__SET_OPERATION__SETOP_EXCEPT)
+      std::erase_if(conditions, [](const ExprPtr& term) { return !only_compares_columns(*term); });
     return {is_union(select_) ? demand.used : std::vector<bool>(),
-            demand.conditions,
+            std::move(conditions),
             {},
             demand.precision,
             demand.reader};

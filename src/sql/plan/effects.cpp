@@ -1,6 +1,7 @@
 #include "sql/plan/effects.h"
 
 #include <algorithm>
+#include <array>
 
 #include "sql/exec/subquery.h"
 #include "sql/expr/function.h"
@@ -40,6 +41,15 @@ std::size_t operators_in(const Execution& execution, const Expr& expr) {
 }
 
 }  // namespace
+
+bool only_compares_columns(const Expr& term) {
+  using enum ExprKind;
+  const auto is_own_column = [](const Expr& node) { return node.kind == kColumn && node.levels_up == 0; };
+  if (is_own_column(term) || !any_node(term, is_own_column)) return true;
+  constexpr std::array kHarmless{kCompare, kAny, kAll, kAnd, kOr, kNot, kIsNull, kIsNotNull, kIsDistinct};
+  return std::ranges::count(kHarmless, term.kind) > 0 &&
+         std::ranges::all_of(term.args, [](const ExprPtr& arg) { return only_compares_columns(*arg); });
+}
 
 bool calls_effect(const Execution& execution, const Expr& term) {
   return any_node(term, [&](const Expr& node) {

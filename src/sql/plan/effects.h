@@ -12,6 +12,10 @@ namespace tideline::sql {
 // Whether it calls a function with Function::has_effect, or has such a subquery as above.
 [[nodiscard]] bool calls_effect(const Execution& execution, const Expr& term);
 
+// Whether it only compares columns of its own level as they are. It then fails for no row, and judges equal
+// values such as 1.0 and 1.00 alike. So it may be tested on rows that a later step removes.
+[[nodiscard]] bool only_compares_columns(const Expr& term);
+
 // Moves each term that calls an effect behind the cheaper ones, so that it runs only for the
 // rows that they pass. The others keep their order, since one may guard the next against an error.
 [[nodiscard]] std::vector<ExprPtr> with_effects_postponed(const Execution& execution,

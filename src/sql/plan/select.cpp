@@ -244,8 +244,17 @@ class SelectPlanner final : public BoundSelect, private SelectClauses {
     return possible ? moved : nullptr;
   }
 
+  // PostgreSQL tests such a term before any condition of the reader, so it may guard one against an error.
+  [[nodiscard]] bool having_tests_keys() const {
+    std::vector<ExprPtr> terms;
+    if (having_) split_and(having_, terms);
+    return std::ranges::any_of(terms,
+                               [](const ExprPtr& term) { return !contains(*term, ExprKind::kAggregate); });
+  }
+
   void add_conditions(const Demand& demand, JoinGroup& from) const {
     for (const ExprPtr& condition : demand.conditions) {
+      if (having_tests_keys() && !only_compares_columns(*condition)) continue;
       if (ExprPtr moved = over_rows(condition)) from.conditions.push_back(std::move(moved));
     }
   }
