@@ -260,6 +260,23 @@ def test_the_last_release_changes_no_function_of_a_corrected_index(new_shard, ke
     assert reads_index(shard, condition)
 
 
+def test_a_partition_key_keeps_the_meaning_that_routed_its_rows(new_shard):
+    key = "substring(ref FROM '^[0-9]{06}')"
+    table = f"(ref text) PARTITION BY LIST (({key}))"
+    insert = "INSERT INTO t VALUES ('123456-x')"
+    shard = upgraded(
+        new_shard,
+        f"""CREATE TABLE t {table}; CREATE TABLE listed PARTITION OF t FOR VALUES IN ('123456');
+            CREATE TABLE rest PARTITION OF t DEFAULT; {insert}""",
+    )
+    shard.sql(f"{insert}; ALTER TABLE t ADD n int")
+    assert shard.sql(f"SELECT tableoid::regclass::text FROM t WHERE {key} = '123456'") == [("rest",)] * 2
+    [(definition,)] = shard.sql("SELECT pg_get_partkeydef('t'::regclass)")
+    assert r"\{06}" in definition
+    shard.sql(f"CREATE TABLE loaded (ref text) PARTITION BY {definition}")
+    assert state_of(shard, f"CREATE TABLE u {table}") == "0A000"
+
+
 def test_a_grouped_view_keeps_the_column_of_using_in_a_subquery(new_shard):
     view = "SELECT (SELECT {} > 0) AS x, count(*) FROM a JOIN b USING (id) GROUP BY a.id"
     tables = "CREATE TABLE a AS SELECT 1 AS id; CREATE TABLE b AS SELECT unnest(ARRAY[1.0, 1.00]) AS id"

@@ -43,8 +43,26 @@ std::string_view text_of(const Expr& node) {
   return node.kind == ExprKind::kConstant && value.has_bytes() ? value.as_bytes() : std::string_view();
 }
 
-bool matches_malformed_pattern(const Expr& node) {
-  return takes_pattern(node) && std::ranges::any_of(bounds_in(text_of(*node.args[1])), is_malformed);
+using BoundTest = bool (*)(std::string_view bound);
+
+bool matches_pattern_with(const Expr& node, BoundTest is_meant) {
+  return takes_pattern(node) && std::ranges::any_of(bounds_in(text_of(*node.args[1])), is_meant);
+}
+
+ExprPtr with_bounds_escaped(const ExprPtr& root, BoundTest is_meant) {
+  return rewrite(root, [is_meant](const ExprPtr& node) -> ExprPtr {
+    if (!matches_pattern_with(*node, is_meant)) return nullptr;
+    const std::string_view pattern = text_of(*node->args[1]);
+    std::string escaped;
+    const char* copied = pattern.begin();
+    for (const std::string_view bound : bounds_in(pattern)) {
+      if (is_meant(bound)) escaped.append(std::exchange(copied, bound.begin()), bound.begin()) += '\\';
+    }
+    Expr call = *node;
+    call.args[1] = make_constant(call.args[1]->type, Value::bytes(escaped.append(copied, pattern.end())));
+    for (ExprPtr& argument : call.args) argument = with_bounds_escaped(argument, is_meant);
+    return finish(std::move(call));
+  });
 }
 
 }  // namespace
@@ -62,22 +80,16 @@ bool may_have_misread_pattern(const Expr& node) {
          });
 }
 
-bool has_malformed_pattern(const Expr& root) { return any_node(root, matches_malformed_pattern); }
-
-ExprPtr with_malformed_bounds_escaped(const ExprPtr& root) {
-  return rewrite(root, [](const ExprPtr& node) -> ExprPtr {
-    if (!matches_malformed_pattern(*node)) return nullptr;
-    const std::string_view pattern = text_of(*node->args[1]);
-    std::string escaped;
-    const char* copied = pattern.begin();
-    for (const std::string_view bound : bounds_in(pattern)) {
-      if (is_malformed(bound)) escaped.append(std::exchange(copied, bound.begin()), bound.begin()) += '\\';
-    }
-    Expr call = *node;
-    call.args[1] = make_constant(call.args[1]->type, Value::bytes(escaped.append(copied, pattern.end())));
-    for (ExprPtr& argument : call.args) argument = with_malformed_bounds_escaped(argument);
-    return finish(std::move(call));
-  });
+bool has_malformed_pattern(const Expr& root) {
+  return any_node(root, [](const Expr& node) { return matches_pattern_with(node, is_malformed); });
 }
+
+ExprPtr with_malformed_bounds_escaped(const ExprPtr& root) { return with_bounds_escaped(root, is_malformed); }
+
+bool has_misread_pattern(const Expr& root) {
+  return any_node(root, [](const Expr& node) { return matches_pattern_with(node, was_misread); });
+}
+
+ExprPtr with_misread_bounds_escaped(const ExprPtr& root) { return with_bounds_escaped(root, was_misread); }
 
 }  // namespace tideline::sql

@@ -14,5 +14,8 @@ namespace tideline::sql {
 [[nodiscard]] bool has_malformed_pattern(const Expr& root);
 // So that they stay the text that they were when it was stored.
 [[nodiscard]] ExprPtr with_malformed_bounds_escaped(const ExprPtr& root);
+// The same for both kinds.
+[[nodiscard]] bool has_misread_pattern(const Expr& root);
+[[nodiscard]] ExprPtr with_misread_bounds_escaped(const ExprPtr& root);
 
 }  // namespace tideline::sql

@@ -128,7 +128,14 @@ void bind_expressions(Table& table, const Catalog& catalog, IfUnbound if_unbound
     if (column.identity != Identity::kNone)
       column.default_value.folded = as_identity(column.default_value.folded);
   }
-  for (KeyPart& part : table.partition_key.parts) bind(part.expression, part.type);
+  for (KeyPart& part : table.partition_key.parts) {
+    bind(part.expression, part.type);
+    if (!part.expression || !has_misread_pattern(*part.expression.bound)) continue;
+    // Its rows were routed by the old meaning, and no new key may have such a bound.
+    part.expression.text = deparse(*with_misread_bounds_escaped(part.expression.bound), table.column_names(),
+                                   false, nullptr, RowNames::kNone);
+    bind(part.expression, part.type);
+  }
   for (Check& check : table.checks) bind(check.condition, TypeId::kBool);
   for (Membership& membership : table.memberships) bind(membership.filter, TypeId::kBool);
   for (Trigger& trigger : table.triggers) {

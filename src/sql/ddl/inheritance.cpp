@@ -1,4 +1,5 @@
 // The part of TableEditor that keeps a partition like its parent.
+#include "sql/catalog/old_patterns.h"
 #include "sql/catalog/partitions.h"
 #include "sql/ddl/namespaces.h"
 #include "sql/ddl/release_gate.h"
@@ -55,6 +56,10 @@ void TableEditor::partition_by(const PgQuery__PartitionSpec& spec) {
       if (any_node(*computed, calls_routine) || reads_settings(*computed))
         throw unsupported("a partition key that calls a user's function or depends on a setting",
                           item.location);
+      if (has_misread_pattern(*computed)) {  // Once stored, it would pass for an earlier release's.
+        throw unsupported("in a partition key, a pattern with a bound such as {06}", item.location)
+            .with_hint("Leave out the leading zeros.");
+      }
     }
     add_part(table_.partition_key, std::move(part));
   }
