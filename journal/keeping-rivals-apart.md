@@ -54,11 +54,7 @@ Those were searched before notices kept each giver, and before [the look for a l
 
 So a shard with one address of etcd is safe without the notices of elections and seats, though its etcd goes back. It pays by waiting whenever there are two suspects.
 
-A removal together with an older disk does lose a write in the model. The removal's swap lands after etcd has gone back, and the removed node had the write's other copy.
-The rule counts a removed member as the one lost disk, as it must for `node remove` to end a wait, so that run has two. The model's repository always answers.
-It loses one even if every member answers the remover (`test_a_late_removal_loses_no_write_in_the_model`, which is expected to fail). Two remedies were tried in the model: a swap that bars the node before the one that removes it,
-and with that, swaps that compare the record's value. They still lost a write, after 1.2 and 1.1 million states. In the second's trace the node had saved a write in a seat that etcd then forgot, and its answer did not stop the removal.
-So a standby may have to store word of its seat before it counts. That was not tried.
+A removal together with an older disk lost a write in the model, [until a removal stopped excusing restarts](bugs/a-late-removal-excused-an-older-disk.md). The model's repository always answers.
 
 The tests run smaller searches, and leave out each safeguard in turn. Leaving out the suspicion of removed members loses a write only after 3.4 million states, so they skip that one.
 The model has no zones, rollbacks, winners that start alone or older releases, and nothing happens within one round of questions. It has no etcd of which only a part ran on.

@@ -59,6 +59,7 @@ Result<ShardRecord> record_of(const Json& sealed) {
   record.generation = json.at("generation");
   record.confirmed = json.value("confirmed", false);
   record.departed = json.value("departed", std::uint64_t{0});
+  record.departed_lost = json.value("departed_lost", false);
   record.all_give_notice = json.value("all_give_notice", false);
   record.marked = json.value("marked", false);
   record.growing = json.value("growing", false);
@@ -210,6 +211,7 @@ Bytes ShardRecord::encode() const {
                      {"incarnations", ids},
                      {"confirmed", confirmed},
                      {"departed", departed},
+                     {"departed_lost", departed_lost},
                      {"all_give_notice", all_give_notice},
                      {"growing", growing},
                      {"marked", marked},

@@ -69,9 +69,10 @@ struct ShardRecord {
   // The process of each member. Until 0.5.0 only the primary and the sync set had one, and in 0.2.1 nobody.
   std::map<std::string, Incarnation> incarnations;
 
-  // For these three, see rivals.h. 0.5.0 drops them when it writes.
+  // For these four, see rivals.h. 0.5.0 drops them when it writes.
   bool confirmed = false;        // The primary has ruled out a rival since this epoch began.
   std::uint64_t departed = 0;    // So many members were removed since it last did.
+  bool departed_lost = false;    // The disk of one of those was declared lost.
   bool all_give_notice = false;  // No member runs 0.5.0 or earlier.
 
   // The primary was the only member, and goes on saving alone until one that was added can join the set.
@@ -130,6 +131,11 @@ struct ShardRecord {
     confirmed = false;
   }
   [[nodiscard]] std::uint64_t epoch_start() const { return epoch_of(generation); }
+
+  void forget_departed() {
+    departed = 0;
+    departed_lost = false;
+  }
 
   void set_stop(std::optional<Lsn> position, WallTime clock) {
     stopped_at = position;

@@ -22,20 +22,21 @@ bool can_rely_on_notices(const ShardRecord& record) {
   return record.confirmed && record.all_give_notice && !record.sync_set.empty();
 }
 
-// The silent ones among `members`, and one more for all that may have an older disk, since only one has.
+// The silent ones among `members`, the departed, and one more for all that may have an older disk, since only
+// one has.
 std::uint64_t count_suspects(const ShardRecord& record, const Names& members, Reports reports,
                              Restarts restarts) {
-  std::uint64_t silent = 0;
-  std::uint64_t lost_disks = record.departed;
+  std::uint64_t silent = record.departed;
+  bool may_be_older = false;
   for (const std::string& name : members) {
     const NodeReport* node = report_of(reports, name);
     if (node == nullptr) {
       ++silent;
-    } else if (restarts == Restarts::kSuspect && !is_named(record, *node) && lost_disks == 0) {
-      lost_disks = 1;
+    } else if (restarts == Restarts::kSuspect && !is_named(record, *node)) {
+      may_be_older = true;
     }
   }
-  return silent + lost_disks;
+  return silent + (may_be_older && !record.departed_lost ? 1 : 0);
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ Result<ShardRecord> with_rollback(ShardRecord record, const std::string& leader,
   for (const std::string& name : lost) {
     if (record.member(name) != nullptr) TRY(record.remove_member(name));
   }
-  record.departed = 0;
+  record.forget_departed();
   record.awaits_archive = record.lost_repository = record.lost_second_repository = record.growing = false;
   record.closed_at.reset();
   // No node may run that could lift a bar, and it takes two to save a write.

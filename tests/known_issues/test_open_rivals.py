@@ -1,7 +1,8 @@
-"""Open bugs in which nodes that never heard of a change of members go on by themselves."""
+"""Open bugs in which nothing shows the nodes that another has saved writes without them."""
 
 import shutil
 
+import pytest
 from known_issues import known_issue, shows_the_bug
 
 from tests.cluster.test_members_left_behind import pay_with_a_newcomer_and_put_n1_back
@@ -19,8 +20,13 @@ def test_a_forgotten_newcomer_stops_an_election_while_the_repository_is_away(new
         assert not leader
 
 
-@known_issue("a removal that lands after etcd has gone back excuses an older disk")
-def test_a_late_removal_loses_no_write_in_the_model(folder):
-    output = verify(folder, "SYNC=2", "REMOVALS=1", "CANDIDATES=2", "ALL_HEAR_REMOVALS", model="rivals.pml")
+@known_issue("a machine that is cloned or put back with its memory passes for the original")
+@pytest.mark.parametrize(
+    ("model", "world"),
+    [("failover.pml", "TWIN OMIT_RECORDING_INCARNATIONS"), ("rivals.pml", "SYNC=2 WITH_MEMORY")],
+    ids=["a node, with its incarnation", "etcd"],
+)
+def test_a_copy_with_its_memory_loses_no_write_in_the_model(folder, model, world):
+    output = verify(folder, *world.split(), model=model)
     with shows_the_bug():
         assert "assertion violated" not in output

@@ -6,7 +6,7 @@
  *
  * A round of questions is one step here, in which any set of members answers. Anything may happen between the
  * rounds. There are no zones or rollbacks. With ALONE, a primary may remove its last standby, and with
- * ONE_ADDRESS the shard gives only the notices that every shard does.
+ * ONE_ADDRESS the shard gives only the notices that every shard does. WITH_MEMORY, etcd goes back unnoticed.
  *
  * Each OMIT_ macro leaves out one safeguard. WATCH is the rule of 0.5.0, with the timing that it assumed, and
  * LATE_ANSWER, QUICK_RETURN and UNPROVEN_REMOVAL each add one of the ways in which that lost writes.
@@ -59,7 +59,7 @@
 typedef Record {
   byte members; byte claimed; byte timeline; byte primary; byte sync;
   byte named[NODES]; /* Which run of each. */
-  byte epoch; bool confirmed; byte departed;
+  byte epoch; bool confirmed; byte departed; bool departed_lost;
   bool landed; /* Otherwise it is on its way, to replace one of `revision` - 1. */
   byte revision;
 }
@@ -100,6 +100,7 @@ inline derive(from) {
   NEW.members = record[from].members; NEW.claimed = record[from].claimed; NEW.timeline = record[from].timeline;
   NEW.primary = record[from].primary; NEW.sync = record[from].sync; NEW.epoch = record[from].epoch;
   NEW.confirmed = record[from].confirmed; NEW.departed = record[from].departed;
+  NEW.departed_lost = record[from].departed_lost;
   EACH(n) { NEW.named[n] = record[from].named[n] }
   NEW.revision = record[from].revision + 1
 }
@@ -129,16 +130,18 @@ inline judge(r, latest) {
     ok = ok || (HAS(answers, n) && node[n].watches && (n == i || ME.phase != leads))
 #endif
   }
-  extra = (unnamed != 0 && (lost & record[r].members) == 0);
+  extra = (unnamed != 0 && (lost & record[r].members) == 0 && !record[r].departed_lost);
+#ifdef OMIT_SUSPECTING_RESTARTS_AFTER_A_REMOVAL
+  extra = extra && record[r].departed == 0;
+#endif
 #ifdef OMIT_SUSPECTING_RESTARTS
   extra = 0;
 #endif
 #ifdef OMIT_HEEDING_NOTICES
   rival = false;
 #endif
-  hidden_savers = COUNT(SAVERS(r) & ~answers) + (record[r].departed > 0 || (extra && (SAVERS(r) & unnamed) != 0));
-  WHEN(record[r].departed > extra, extra = record[r].departed);
-  suspects = COUNT(record[r].members & ~answers) + extra;
+  hidden_savers = COUNT(SAVERS(r) & ~answers) + record[r].departed + (extra && (SAVERS(r) & unnamed) != 0);
+  suspects = COUNT(record[r].members & ~answers) + record[r].departed + extra;
   ok = ok || suspects <= 1;
 #ifndef WATCH
   ok = ok || (ran_on && record[etcd].claimed == record[latest].claimed && record[etcd].epoch >= record[latest].epoch);
@@ -274,7 +277,10 @@ inline look_again() {
 inline land(r) { etcd = r; record[r].landed = true }
 
 inline go_back(r) {
-  returns++; etcd = r; ran_on = false;
+  returns++; etcd = r;
+#ifndef WITH_MEMORY
+  ran_on = false;
+#endif
 #if defined(WATCH) && !defined(QUICK_RETURN)
   EACH(n) { node[n].watches = false }
 #endif
@@ -295,6 +301,7 @@ inline notify(r) {
 }
 
 #define READS_OWN_CLAIM (record[etcd].claimed == ME.promised && record[etcd].epoch >= ME.told)
+#define GIVES_UP_A_DISK (ME.phase != leads && !HAS(heard, seats)) /* Then no other is lost or older. */
 #define BUSY(n) ((n) < NODES && node[(n) % NODES].phase != idle && node[(n) % NODES].phase != leads)
 #ifdef WATCH
 #define MAY_GO_BACK (!(BUSY(0) || BUSY(1) || BUSY(2) || BUSY(3) || BUSY(4)))
@@ -360,7 +367,7 @@ init {
          :: seats && !ran_on -> confirmations++; ran_on = true /* It notes etcd's processes. */
          :: d_step { seats -> confirmations++; derive(etcd); NEW.confirmed = true;
                      EACH(n) { NEW.named[n] = (HAS(NEW.sync, n) -> NEW.named[n] : node[n].process) }
-                     NEW.departed = 0; ME.basis = records }
+                     NEW.departed = 0; NEW.departed_lost = false; ME.basis = records }
          fi
 #if MEMBERS < NODES
       :: ME.phase == leads && READS_OWN_CLAIM && record[etcd].members != ALL && removals == 0 ->
@@ -385,8 +392,8 @@ init {
          choose_heard(); choose_one();
          d_step {
            answers = heard & record[etcd].members; judge(etcd, etcd);
-#ifdef ALL_HEAR_REMOVALS /* So that none gives up a disk. */
-           ok = ok && answers == record[etcd].members;
+#ifndef WATCH
+           ok = ok && (!GIVES_UP_A_DISK || weak == NOBODY || weak == seats);
 #endif
 #ifdef UNPROVEN_REMOVAL
            ok = true;
@@ -402,6 +409,7 @@ init {
               removals++; derive(etcd); NEW.members = NEW.members & ~BIT(seats);
 #ifndef WATCH
               WHEN(ME.phase == leads && READS_OWN_CLAIM, NEW.epoch++; NEW.confirmed = false);
+              WHEN(GIVES_UP_A_DISK, weak = seats; NEW.departed_lost = true);
 #endif
 #ifdef WATCH
               WHEN(!HAS(heard, seats), land(records)); NEW.revision = (NEW.landed -> NEW.revision : 0)

@@ -84,6 +84,15 @@ TEST(Rivals, ARemovedMemberIsASuspectUntilThePrimaryConfirmsTheRecord) {
   EXPECT_EQ(doubt(record, {named(2), named(3)}), kUntilHeard);
 }
 
+TEST(Rivals, ARemovalExcusesRestartsOnlyIfItDeclaredADiskLost) {
+  ShardRecord record = shard_of(3, {"n2"});
+  must(record.remove_member("n3"));
+  EXPECT_EQ(doubt(record, {named(2), named(1)}), kNone);
+  EXPECT_EQ(doubt(record, {named(2), restarted(1)}), kUntilHeard);
+  record.departed_lost = true;
+  EXPECT_EQ(doubt(must(ShardRecord::decode(record.encode())), {named(2), restarted(1)}), kNone);
+}
+
 TEST(Rivals, NodesThatAllRestartedMayHaveBeenLeftOut) {
   const ShardRecord record = shard_of(4, {"n2", "n3"});
   EXPECT_EQ(doubt(record, {restarted(1), restarted(2), named(3)}), kUnlessWitnessed);

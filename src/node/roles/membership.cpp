@@ -6,20 +6,25 @@
 #include "node/roles/leader.h"
 #include "node/roles/notices.h"
 #include "node/roles/record_check.h"
+#include "node/roles/rival_check.h"
 #include "shard/whole_copies.h"
 
 namespace tideline {
 namespace {
 
 constexpr Duration kCountingTime = 5s;
+constexpr Duration kLongestConfirmation = 3s;
+constexpr Duration kConfirmationPoll = 10ms;
+
+enum class Disk : bool { kKept, kDeclaredLost };
 
 // Removing the members that an election doubts must not be a way around that doubt.
-Result<> check_before_removal(Standing& standing, Links& links, const std::string& name) {
+Result<Disk> check_before_removal(Standing& standing, Links& links, const std::string& name) {
   if (!links.joined)
     return fail(ErrorCode::kUnavailable, "{} has not joined its shard yet", links.config.name);
   const std::stop_token stop = standing.stopping();
   const ShardRecord record = TRY(links.records.refresh(stop));
-  const std::vector<NodeReport> reports =
+  std::vector<NodeReport> reports =
       probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop);
   // The check below is for elections, which do not get that far while a log is missing.
   if (const Names needed = still_needed(record, reports, {name}); !needed.empty()) {
@@ -28,7 +33,15 @@ Result<> check_before_removal(Standing& standing, Links& links, const std::strin
                 "good, run `tideline failover --accept-data-loss`",
                 fmt::join(needed, " and "), name);
   }
-  return check_record_is_current(standing, links, record, reports, stop, {name});
+  TRY(check_record_is_current(standing, links, record, reports, stop, {name}));
+  if (std::erase_if(reports, [&](const NodeReport& node) { return node.name == name; }) == 0)
+    return Disk::kDeclaredLost;
+  if (record.members.size() == 2 || rule_out_rivals(links, record, reports, {}, stop)) return Disk::kKept;
+  return fail(
+      ErrorCode::kUnavailable,
+      "the next election needs the answer of {0}. Remove it once there is a primary; or stop {0} first, "
+      "and its removal then declares its disk lost",
+      name);
 }
 
 }  // namespace
@@ -80,7 +93,7 @@ Result<> remove_from_shard(Standing& standing, Links& links, Service& service, c
   ShardRecord known = TRY(links.records.refresh(stop));
   if (known.member(name) == nullptr || name == known.primary)
     return known.remove_member(name);  // It refuses.
-  if (!leader) TRY(check_before_removal(standing, links, name));
+  const Disk disk = leader ? Disk::kKept : TRY(check_before_removal(standing, links, name));
   if (!accept_one_copy) TRY(check_copies_without(standing, links, name, stop));
   if (leader) TRY(leader->sync_keeper().record_keeper().check({name}, stop));
   ShardRecord before;
@@ -88,6 +101,7 @@ Result<> remove_from_shard(Standing& standing, Links& links, Service& service, c
     before = record;
     if (record.member(name) == nullptr) return {};  // The last standby leaves together with its seat.
     TRY(record.remove_member(name));
+    if (disk == Disk::kDeclaredLost) record.departed_lost = true;
     // That closes the notice. Without a primary, the next election does.
     if (leader && record.claimed == leader->timeline()) record.begin_epoch();
     return give_notice(links, before, record, stop);
@@ -97,7 +111,13 @@ Result<> remove_from_shard(Standing& standing, Links& links, Service& service, c
     if (leader) announce_members(links, before, removed, stop);
     return {};
   };
-  return leader ? leader->sync_keeper().without(name, remove, stop) : remove();
+  if (!leader) return remove();
+  TRY(leader->sync_keeper().without(name, remove, stop));
+  // Until the record is confirmed, a restart of the whole shard would wait for the node that has left.
+  const Instant deadline = now() + kLongestConfirmation;
+  while (links.records.known()->departed > 0 && now() < deadline && sleep_for(kConfirmationPoll, stop))
+    continue;
+  return {};
 }
 
 }  // namespace tideline

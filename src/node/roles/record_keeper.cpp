@@ -32,12 +32,12 @@ void RecordKeeper::set_proven(const ShardRecord& record) {
   const MutexLock lock(mutex_);
   proven_ = record;
   proven_.confirmed = true;
-  proven_.departed = 0;
+  proven_.forget_departed();
 }
 
 ShardRecord RecordKeeper::as_confirmed(ShardRecord record) const {
   record.confirmed = true;
-  record.departed = 0;
+  record.forget_departed();
   bool all_give_notice = record.all_give_notice || wants_notices(links_.config);
   for (const Member& member : record.members) {
     if (member.name == record.primary) continue;

@@ -123,7 +123,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   record.timeline = tip_of(record, best).timeline;
   record.primary = best.name;
   record.sync_set.clear();
-  record.departed = 0;
+  record.forget_departed();
   record.incarnations.clear();
   record.closed_at.reset();
   record.marked = known.marked && !known.stopped_at;  // A recorded stop removes the mark.
