@@ -205,3 +205,31 @@ def test_recovering_etcd_does_not_pass_over_a_forgotten_removal(new_shard):
         assert eventually("a decision", recovers_or_refuses).returncode != 0
     shard.run("recover-etcd", "--accept-data-loss")
     shard.sql(PAY, node=shard.primary())
+
+
+def test_the_next_primarys_machine_shows_a_removal_that_had_no_primary(new_shard):
+    shard = new_shard().up(standbys=1)
+    shard.run("pause")
+    shard.sql(Payments.TABLE)
+    shard.await_archive()
+    shard.run("cluster", "stop", "n1")
+    shard.run("failover", "--accept-data-loss")
+    for name, copy in (("n2", "older"), ("etcd", "snapshot")):
+        shard.run("cluster", "stop", name)
+        shutil.copytree(shard.dir / name, shard.dir / copy)
+    for name in ("etcd", "n2"):
+        shard.run("cluster", "start", name, check=False)
+    assert not leader_or_reason(shard, "n2", "gone back in time")
+    harness.Shard("--config", shard.dir / "n2.toml").run("node", "remove", "n1", "--accept-one-copy")
+    shard.await_state("n2", "primary")
+    primary = shard.conninfo("n2")
+    (shard.dir / "repo").rename(shard.dir / "unmounted")
+    harness.sql(primary, PAY)
+    crash(shard, "n2")
+    shard.run("cluster", "stop", "etcd")
+    for name, copy in (("n2", "older"), ("etcd", "snapshot")):
+        shutil.rmtree(shard.dir / name)
+        (shard.dir / copy).rename(shard.dir / name)
+    for name in ("etcd", "n2", "n1"):
+        shard.run("cluster", "start", name, check=False)
+    assert not leader_or_reason(shard, "n2", "newer shard record")

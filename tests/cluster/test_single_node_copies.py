@@ -129,3 +129,24 @@ def test_a_restored_node_leads_after_a_crash_before_its_first_log_was_archived(
 
     assert start_and_await_decision(restored, "older copy") == "n1"
     assert restored.sql(PAID) == [(1,)]
+
+
+def test_a_shard_with_standbys_starts_without_a_folder_for_marks(new_shard, run_dir):
+    run_dir.rmdir()
+    run_dir.touch()
+    new_shard().up().sql("CREATE TABLE payments (id int)")
+
+
+def test_a_survivor_without_a_folder_for_marks_saves_nothing_once_it_is_alone(new_shard, run_dir):
+    shard = new_shard().up(standbys=1)
+    shard.sql("CREATE TABLE payments (id int)")
+    shard.await_archive()
+    shard.run("cluster", "stop", "n1")
+    shutil.rmtree(run_dir)
+    run_dir.touch()
+    shard.run("failover", "--accept-data-loss")
+    shard.run("node", "remove", "n1", "--accept-one-copy")
+    eventually("commits wait", lambda: "TIDELINE_RUN_DIR" in shard.run("status").stdout)
+    run_dir.unlink()
+    shard.sql("INSERT INTO payments VALUES (1)", node=shard.primary())
+    assert list(run_dir.glob("saved-*.mark"))

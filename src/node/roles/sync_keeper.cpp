@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "node/peers/standbys.h"
+#include "node/roles/members_mark.h"
 #include "node/roles/notices.h"
 #include "runtime/backoff.h"
 #include "runtime/fault.h"
@@ -22,6 +23,9 @@ bool contains(const Names& names, const std::string& name) {
 
 bool is_absent(const Seat& seat) { return seat.incarnation == kAbsent; }
 
+// Any other primary with an empty set lets no client in.
+bool serves_alone(const ShardRecord& record) { return record.members.size() == 1 || record.growing; }
+
 }  // namespace
 
 SyncKeeper::SyncKeeper(Storage& storage, Standing& standing, Links& links, LogSender& sender,
@@ -36,6 +40,7 @@ SyncKeeper::SyncKeeper(Storage& storage, Standing& standing, Links& links, LogSe
       record_keeper_(standing, links, recorded),
       set_(recorded.sync_seats()),
       recorded_(recorded.sync_set) {
+  if (recorded.departed > 0) store_members_mark(links_, recorded);  // They left while nobody led.
   count();
   thread_ = start_task("sync-keeper", [this](const std::stop_token& stop) { run(stop); });
 }
@@ -48,8 +53,8 @@ void SyncKeeper::run(const std::stop_token& stop) {
 }
 
 bool SyncKeeper::step(const std::stop_token& stop) {
-  if (lacks_mark_ && now() >= next_try_) count();
   const ShardRecord known = *links_.records.known();
+  if ((lacks_mark_ && now() >= next_try_) || (saves_unmarked_ && serves_alone(known))) count();
   sender_.rule_out(ineligible_streams(known, config_.name));
   const Seats wish = choose(known);
   if (set_.steady() && ((wish == set_.recorded() && known.sync_seats() == wish) || now() < next_try_)) {
@@ -157,7 +162,7 @@ void SyncKeeper::count() {
   if (set_.alone()) return save_alone();
   const ShardRecord record = *links_.records.known();
   sender_.count(stream_seats(record, set_.counted()));
-  lacks_mark_ = false;
+  lacks_mark_ = saves_unmarked_ = false;
   if (set_.recorded().empty() || !mark_) return;
   mark_.reset();  // A standby has all that it stood for.
   (void)storage_.log().set_witness(nullptr);
@@ -181,14 +186,21 @@ Result<SavedMark> SyncKeeper::begin_mark() {
 void SyncKeeper::save_alone() {
   if (!mark_) {
     Result<SavedMark> begun = begin_mark();
-    lacks_mark_ = !begun;
-    if (!begun) {
-      sender_.count({});
-      return hold_off(begun.error());
-    }
+    lacks_mark_ = false;
+    if (!begun) return go_without_mark(begun.error());
     mark_ = *std::move(begun);
   }
   sender_.count_only_self(std::bind_front(&SavedMark::raise, *mark_));
+  saves_unmarked_ = false;
+}
+
+void SyncKeeper::go_without_mark(const Error& why) {
+  saves_unmarked_ = true;  // Before the record is read, since filled() reads them the other way round.
+  if (!serves_alone(*links_.records.known())) return sender_.count_only_self([](Lsn) {});
+  sender_.count({});
+  lacks_mark_ = true;
+  saves_unmarked_ = false;
+  hold_off(why);
 }
 
 bool SyncKeeper::settle(const ShardRecord& record, const std::stop_token& stop) {
@@ -199,6 +211,7 @@ bool SyncKeeper::settle(const ShardRecord& record, const std::stop_token& stop) 
       return false;
     }
     record_keeper_.set_proven(record);
+    if (recorded.empty()) store_members_mark(links_, record);  // Before it saves a write alone.
     report_info("sync_set.changed", "[{}] -> [{}]", fmt::join(names_of(set_.recorded()), " "),
                 fmt::join(names_of(recorded), " "));
   }
@@ -213,8 +226,7 @@ bool SyncKeeper::settle(const ShardRecord& record, const std::stop_token& stop) 
 
 bool SyncKeeper::filled() {
   const std::scoped_lock lock(mutex_);
-  const ShardRecord record = *links_.records.known();
-  return !recorded_.empty() || record.members.size() == 1 || record.growing;
+  return !recorded_.empty() || (serves_alone(*links_.records.known()) && !saves_unmarked_);
 }
 
 std::string SyncKeeper::doubt() {

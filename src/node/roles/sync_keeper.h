@@ -46,6 +46,7 @@ class SyncKeeper {
   void count();
   [[nodiscard]] Result<SavedMark> begin_mark();
   void save_alone();
+  void go_without_mark(const Error& why);
   bool settle(const ShardRecord& record, const std::stop_token& stop);
 
   const Config& config_;
@@ -65,7 +66,8 @@ class SyncKeeper {
   std::optional<SavedMark> mark_;
 
   std::atomic<bool> starved_ = false;
-  std::atomic<bool> lacks_mark_ = false;
+  std::atomic<bool> lacks_mark_ = false;      // So nothing is saved.
+  std::atomic<bool> saves_unmarked_ = false;  // So no client may come in.
 
   Mutex mutex_;  // Guards the next four.
   CondVar changed_;
