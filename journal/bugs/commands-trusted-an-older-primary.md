@@ -7,7 +7,7 @@
 **Cause.** [The check moved](commands-left-one-whole-copy.md) from the command to the primary, and a primary of 0.5.0 has none.
 
 **Fix.** When the node that it asks is that old, the command applies the same rule to the nodes' statuses, for `remove`, `replace` and `bar`.
-It also refuses to resync such a node if that is the last whole standby, since it may drop its log. Two commands at once can still both pass until the primary is upgraded.
+It also refuses to resync such a node if that is the last whole standby, since it may drop its log. Two commands at once could still both pass, which was [mended later](two-commands-took-both-older-standbys.md).
 
 **Siblings,** found by reading. The rule counted a node that was restored on demand and still lacked pages. Now that makes up only for another such node.
 The refusal also said that nothing was changed, though a replacement may have added its new node by then.

@@ -159,9 +159,12 @@ class Membership {
     const Survey survey = link_.survey();
     TRY(survey.require_member(name));
     const Member asked = TRY(best_to_ask(survey));
-    if (barred && !flags_.accept_one_copy) TRY(check_copies_for_older_node(survey, asked.name, name));
-    TRY(link_.call(asked, "member.bar",
-                   {{"name", name}, {"barred", barred}, {"accept_one_copy", flags_.accept_one_copy}}));
+    const auto bar = [&]() -> Result<> {
+      TRY(link_.call(asked, "member.bar",
+                     {{"name", name}, {"barred", barred}, {"accept_one_copy", flags_.accept_one_copy}}));
+      return {};
+    };
+    TRY(!barred || flags_.accept_one_copy ? bar() : guard_older_nodes(link_, survey, asked.name, name, bar));
     fmt::print("{} {}.\n", name, barred ? "will neither lead nor save writes" : "may lead and save writes");
     return {};
   }
@@ -318,9 +321,12 @@ class Membership {
   Result<> release(const std::string& name) {
     const Survey survey = link_.survey();
     const Member asked = TRY(best_to_ask(survey));
-    if (!flags_.accept_one_copy) TRY(check_copies_for_older_node(survey, asked.name, name));
-    TRY(link_.call_with_progress(asked, "member.remove",
-                                 {{"name", name}, {"accept_one_copy", flags_.accept_one_copy}}));
+    const auto remove = [&]() -> Result<> {
+      TRY(link_.call_with_progress(asked, "member.remove",
+                                   {{"name", name}, {"accept_one_copy", flags_.accept_one_copy}}));
+      return {};
+    };
+    TRY(flags_.accept_one_copy ? remove() : guard_older_nodes(link_, survey, asked.name, name, remove));
     TRY(remember_members(flags_.shard, link_));
     const auto& local = link_.local();
     if (!local || !local->check_node(name)) {

@@ -75,9 +75,11 @@ Result<> resync_node(const Flags& flags) {
     return fail(ErrorCode::kInvalid, "{} has no other node to copy from. If it is damaged, {}", flags.node,
                 way_to_repair(flags.node, 1));
   }
-  TRY(check_resync_of_older_node(survey, flags.node));
-  const Json rejoin =
-      TRY(link.call_with_progress(TRY(survey.require_answering(flags.node))->member, "resync"));
+  Json rejoin;
+  TRY(guard_resync_of_older_node(link, survey, flags.node, [&]() -> Result<> {
+    rejoin = TRY(link.call_with_progress(TRY(survey.require_answering(flags.node))->member, "resync"));
+    return {};
+  }));
   if (flags.json) {
     print_json(rejoin);
   } else {
