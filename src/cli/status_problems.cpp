@@ -13,6 +13,7 @@
 namespace tideline::cli {
 namespace {
 
+constexpr double kStalledSeconds = 5;
 constexpr double kLateArchiveSeconds = 60;
 constexpr double kNearlyFullSeconds = 3600;
 
@@ -175,6 +176,12 @@ void add_primary_problems(std::vector<std::string>& problems, const NodeView& pr
   if (!record.sync_set.empty() && std::ranges::none_of(primary.status.at("standbys"), saves_writes)) {
     problems.push_back(fmt::format("Commits wait, because no synchronous standby is connected. Start {}.",
                                    fmt::join(record.sync_set, " or ")));
+  } else if (const Json stalled = primary.status.value("saving_stalled_seconds", Json(0));
+             stalled > kStalledSeconds) {
+    problems.push_back(
+        fmt::format("Commits wait: {} has saved nothing for {}. Look at the disks of its synchronous "
+                    "standbys, and at the network to them, its MTU included.",
+                    primary.member.name, seconds_text(stalled)));
   }
   const Json& delay = primary.status.at("archive_delay_seconds");
   const Json second = primary.status.value("second_repo", Json());

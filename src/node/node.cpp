@@ -110,6 +110,7 @@ class RunningNode final : public Node {
                       .sessions = service_.clients->stats().sessions};
     status.members_need = storage_.needed_by_members();
     status.vitals = report.vitals;
+    status.saving_stalled = standing_.saving_stalled();
     status.kept_log = storage_.control().kept().statistics();
     status.strays = links_.strays.recent();
     if (const auto disk = tightest_disk(config_.data_dir, LogOptions().reserve_bytes))

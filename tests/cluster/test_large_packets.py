@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import eventually, sql
 
 from tests.torture.links import relayed_links
@@ -33,14 +34,28 @@ def drop_large_packets_from_n1(shard, links, calls):
         links.drop_packets_over(("n1", name), 4000)
 
 
-def test_a_primary_whose_log_reaches_nobody_gives_way(shard):
+@pytest.mark.parametrize("own_calls", [{"n1": ["n2", "n3"]}, {}], ids=["every call", "the standbys calls"])
+def test_a_primary_whose_log_reaches_nobody_gives_way(shard, own_calls):
     shard.run("pause")
     shard.sql("CREATE TABLE receipts (body text)")
     with relayed_links() as links, ThreadPoolExecutor() as pool:
-        drop_large_packets_from_n1(shard, links, {"n2": ["n1"], "n3": ["n1"], "n1": ["n2", "n3"]})
+        drop_large_packets_from_n1(shard, links, {"n2": ["n1"], "n3": ["n1"]} | own_calls)
         pool.submit(sql, shard.conninfo("n1"), RECEIPT)
         try:
             shard.run("resume")
             assert shard.primary(other_than="n1") in ("n2", "n3")
+        finally:
+            shard.kill("n1")
+
+
+def test_status_says_that_commits_wait_where_no_node_can_take_over(shard):
+    shard.run("pause")
+    shard.sql("CREATE TABLE receipts (body text)")
+    with relayed_links() as links, ThreadPoolExecutor() as pool:
+        drop_large_packets_from_n1(shard, links, {"n2": ["n1"], "n3": ["n1"]})
+        shard.run("node", "remove", "n3")
+        pool.submit(sql, shard.conninfo("n1"), RECEIPT)
+        try:
+            eventually("it says so", lambda: "n1 has saved nothing for" in shard.run("status").stdout)
         finally:
             shard.kill("n1")

@@ -1,41 +1,14 @@
 """Faults after which writes stop until an operator acts."""
 
-import contextlib
-from concurrent.futures import ThreadPoolExecutor
-
 import pytest
-from harness import STEADY, Payments, eventually, sql
+from harness import STEADY, Payments, eventually
 from known_issues import known_issue, shows_the_bug
-
-from tests.cluster.test_large_packets import RECEIPT, drop_large_packets_from_n1
-from tests.torture.links import relayed_links
 
 
 def decided_primary(shard, wait):
     """Gives the primary, or None once `status` names that wait."""
     eventually("a decision", lambda: shard.status()["primary"] or wait in shard.run("status").stdout)
     return shard.status()["primary"]
-
-
-@known_issue("a primary stays if large packets are lost only on the connections that its standbys opened")
-def test_a_primary_notices_lost_packets_though_its_own_probes_pass(shard):
-    shard.run("pause")
-    shard.sql("CREATE TABLE receipts (body text)")
-
-    def has_noticed():
-        return "drops large packets" in (shard.dir / "n1.log").read_text()
-
-    with relayed_links() as links, ThreadPoolExecutor() as pool:
-        drop_large_packets_from_n1(shard, links, {"n2": ["n1"], "n3": ["n1"]})
-        pool.submit(sql, shard.conninfo("n1"), RECEIPT)
-        try:
-            shard.run("resume")
-            with contextlib.suppress(AssertionError):  # A link that drops all of them is noticed sooner.
-                eventually("a verdict", has_noticed, 10)
-        finally:
-            shard.kill("n1")
-    with shows_the_bug():
-        assert has_noticed()
 
 
 @known_issue("after all nodes restart, an election waits for a machine that saved writes")

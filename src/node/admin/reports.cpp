@@ -208,6 +208,7 @@ Json json_of(const NodeStatus& status) {
       {"replayed_lsn", status.replayed.to_string()},
       {"archived_lsn", status.archived.to_string()},
       {"redo_lsn", status.redo.to_string()},
+      {"saving_stalled_seconds", seconds_of(status.saving_stalled)},
       {"archive_delay_seconds", seconds_of(status.archive_delay)},
       {"archiver", text_or_null(status.archiver)},
       {"archive_error", text_or_null(status.archive_error)},

@@ -126,6 +126,9 @@ class Standing {
   [[nodiscard]] bool campaign_overdue() const;
   void became_primary();
   void set_starved(bool starved) { starved_ = starved; }
+  // For how long a primary has had log that it could not save.
+  void set_saving_stalled(Duration length) { saving_stalled_ = length; }
+  [[nodiscard]] Duration saving_stalled() const { return saving_stalled_; }
   // For these two, see NodeReport.
   bool set_preparing(bool preparing) { return preparing_.exchange(preparing); }
   void set_withdrawn(const std::string& successor, bool withdrawn);
@@ -164,6 +167,7 @@ class Standing {
 
   std::stop_source stopping_;
   std::atomic<bool> starved_ = false;
+  std::atomic<Duration> saving_stalled_{};
   std::atomic<bool> preparing_ = false;
   std::atomic<Instant> progress_due_ = kNever;
   std::atomic<Instant> hears_until_ = kNever;

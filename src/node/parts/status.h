@@ -87,6 +87,7 @@ struct NodeStatus {
   Lsn archived;
 
   Duration archive_delay{};     // On the primary: the age of the oldest saved log that is not archived.
+  Duration saving_stalled{};    // On the primary: for how long commits have waited in vain.
   std::string archiver;         // On the primary: which node archives.
   std::string archive_error;    // On the primary: why archiving fails now.
   std::string safeguard_error;  // See repo::Presence::failure().

@@ -19,6 +19,8 @@ enum class Request : MessageType {
   kTryProcessor = 10,     // Gives try_processor().
   kNotice = 11,           // See shard/notice.h; gives a NodeReport, once that notice is durable.
   kRuleOutRivals = 12,    // Gives nothing, once the primary has done that anew.
+  kCallBack = 13,         // The asker's name; gives nothing, once the node has got kLargeAnswer from that.
+  kLargeAnswer = 14,      // Gives large_packet().
   kHelpBackup = 20,       // See repo::BackupRunner::help().
   kConfirmSaved = 21,     // Gives Leader::confirmed_saved().
   kHurryArchive = 22,     // Gives nothing, once all that is saved is archived, or after some seconds.

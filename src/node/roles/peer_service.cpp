@@ -9,6 +9,7 @@
 #include "node/roles/rollback.h"
 #include "node/roles/shared_origin.h"
 #include "node/watches/disk_trial.h"
+#include "node/watches/packet_trial.h"
 #include "node/watches/processor_trial.h"
 #include "runtime/fault.h"
 
@@ -69,6 +70,15 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
       TRY(leader->sync_keeper().record_keeper().check({}, EitherStop(stop, leader.recalled()).token()));
       return Bytes();
     }
+    case Request::kCallBack: {
+      const ShardRecord record = *links.records.known();
+      const Member* asker = record.member(message.payload);
+      if (asker == nullptr) return fail(ErrorCode::kNotFound, "{} is no member", message.payload);
+      TRY(fetch_large_packet(*links.peers, *asker, stop));
+      return Bytes();
+    }
+    case Request::kLargeAnswer:
+      return large_packet();
     case Request::kReadLog:
       return read_log(storage, links, message.payload);
     case Request::kTakeOver:

@@ -61,6 +61,7 @@ void HealthWatch::watch(const std::stop_token& stop) {
     std::optional<Symptom> symptom = chart.judge(peers);
     if (const Lsn before = std::exchange(unsaved, unsaved_from()); before != unsaved) unsaved_since = now();
     const bool stuck = unsaved != Lsn() && now() > unsaved_since + timeout;
+    standing_.set_saving_stalled(unsaved != Lsn() ? now() - unsaved_since : Duration());
     stuck_at_ = stuck ? unsaved : Lsn();
     if (stuck && choked_at_.load() == unsaved)
       symptom = Symptom{.resource = Resource::kNetwork, .delay = now() - unsaved_since, .hung = true};

@@ -6,12 +6,31 @@
 namespace tideline {
 namespace {
 
-constexpr std::size_t kLargeBytes = 16 * kKiB;  // More than a jumbo frame. Every release ignores it.
+constexpr std::size_t kLargeBytes = 16 * kKiB;
 constexpr int kSmallProbes = 30;
 constexpr Duration kGap = 100ms;
 constexpr Duration kSmallPatience = 1s;
+constexpr Duration kLargePatience = kSmallProbes * (kGap + kSmallPatience);  // It outlasts the trial.
+
+bool gets_large_packets(Peers& peers, const Member& member, const std::stop_token& stop) {
+  if (!peers.call(member, Request::kProbe, large_packet(), kNever, stop)) return false;
+  const Result<Bytes> fetched = peers.call(member, Request::kCallBack, peers.self().name, kNever, stop);
+  return fetched || fetched.error().code == ErrorCode::kUnsupported;  // As 0.5.0 answers.
+}
 
 }  // namespace
+
+Bytes large_packet() {
+  Bytes zeros(kLargeBytes, '\0');
+  return zeros;
+}
+
+Result<> fetch_large_packet(Peers& peers, const Member& from, const std::stop_token& stop) {
+  // A path that passes nothing is another fault.
+  TRY(peers.call(from, Request::kProbe, {}, now() + kSmallPatience, stop));
+  TRY(peers.call(from, Request::kLargeAnswer, {}, now() + kLargePatience, stop));
+  return {};
+}
 
 bool drops_large_packets(Peers& peers, const std::vector<Member>& members, const std::stop_token& stop) {
   const EitherStop arrived(stop);
@@ -21,8 +40,7 @@ bool drops_large_packets(Peers& peers, const std::vector<Member>& members, const
     if (member.name == peers.self().name) continue;
     ++pending;
     large.push_back(start_task("large-probe", [&](const std::stop_token& ended) {
-      if (peers.call(member, Request::kProbe, Bytes(kLargeBytes, '\0'), kNever, ended))
-        arrived.source().request_stop();
+      if (gets_large_packets(peers, member, ended)) arrived.source().request_stop();
       --pending;
     }));
   }
