@@ -27,6 +27,7 @@ constexpr Duration kLongestDecision = 1min;  // Writes are stopped meanwhile.
 constexpr Duration kLongestClaim = 5s;
 constexpr Duration kLongestCount = 20s;  // Of a member's changed pages.
 constexpr std::uint64_t kStagedAtOnceBytes = 64 * kMiB;
+constexpr Duration kLongestSilence = 10s;
 constexpr Duration kLookGap = 10ms;
 constexpr Duration kAskGap = 1s;
 
@@ -65,6 +66,32 @@ Result<> require_room_on_others(Links& links, const RollbackRequest& request, Ls
     if (answer || answer.error().code != ErrorCode::kDiskFull) return {};
     return naming_short_node(member.name, fail(answer.error()));
   });
+}
+
+// Any other failure comes from the member's own machine, or from a proxy that stands for it.
+bool may_be_cut_off(const Error& error) {
+  const auto is = [&](int code) { return error.message.ends_with(std::generic_category().message(code)); };
+  return error.code == ErrorCode::kTimeout || is(ETIMEDOUT) || is(EHOSTUNREACH) || is(ENETUNREACH);
+}
+
+// One that runs out of reach would go on showing the commits that are given up.
+Result<> require_all_in_reach(Links& links, const RollbackRequest& request, const std::stop_token& stop) {
+  if (!request.hears_all) return {};
+  ShardRecord record = *links.records.known();
+  std::erase_if(record.members, [&](const Member& member) {
+    return member.name == links.config.name || std::ranges::count(request.lost, member.name) > 0;
+  });
+  const Canvass answers = links.peers->canvass(record.members, {.patience = kLongestSilence}, stop);
+  if (stop.stop_requested()) return fail(ErrorCode::kStopped, "it was interrupted");
+  Names unheard = unheard_members(record, answers.reports);
+  std::erase_if(unheard, [&](const std::string& name) {
+    return answers.failures.contains(name) && !may_be_cut_off(answers.failures.at(name));
+  });
+  if (unheard.empty()) return {};
+  return fail(ErrorCode::kUnavailable,
+              "{} does not answer {}, and would go on showing what is given up. Mend that link, or stop that "
+              "node. For one that is gone for good, pass --without",
+              fmt::join(unheard, " or "), links.config.name);
 }
 
 Result<repo::RestorePlan> make_plan(Standing& standing, Links& links, const RollbackRequest& request,
@@ -124,6 +151,7 @@ class Preparation {
       progress.bytes_total = total;
     });
     TRY(given_up.read(TRY(archive(stop)), stop));
+    TRY(require_all_in_reach(links_, request_, stop));
     TRY(require_room_on_others(links_, request_, fork_of(storage_.log().history(), plan_), stop));
     TRY(given_up.read_on(TRY(archive(stop)), stop));  // So that little is left for after writes have stopped.
     if (!request_.accept_data_loss) TRY(given_up.found.require_all_read());
@@ -308,7 +336,9 @@ Result<RollbackSummary> roll_back(Storage& storage, Standing& standing, Links& l
     const PagesToPlace pages = TRY(pages_to_place(instance->cache(), fork));
     summary.pages = pages.count;
     TRY(naming_short_node(links.config.name, StagedRollback::require_room_for(links.config.data_dir, pages)));
-    TRY(require_room_on_others(links, request, fork, EitherStop(stop, instance.recalled()).token()));
+    const EitherStop either(stop, instance.recalled());
+    TRY(require_all_in_reach(links, request, either.token()));
+    TRY(require_room_on_others(links, request, fork, either.token()));
     return summary;
   }
 

@@ -1,0 +1,15 @@
+# A standby that was cut off outlived a rollback
+
+**Found by** the outside check of the core.
+
+**How it showed.** A standby reached neither the other nodes nor etcd, but answered the operator. `rollback` succeeded without a word, and that standby went on showing the undone payment. The same happened if it fell silent while the command asked its question.
+
+**Cause.** Only the command checked that every member answers, once, and over the admin port.
+
+**Fix.** The standby that prepares asks every member too: for the plan, and again after it has staged its pages. It refuses while one neither answers nor has its machine end the connection.
+
+**Test.** `test_a_rollback_refuses_while_a_standby_is_cut_off`.
+
+**Cost.** Two more rounds of questions. A member that freezes during the preparation now fails the rollback, which changes nothing.
+
+**What stays.** A standby can be cut off just after that last look. It then answers from what it has, as any standby does that is cut off, and `status` names it.
