@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from harness import eventually, sql
-from unarchived_writes import notices_damage_without_its_marks
+from unarchived_writes import crash, notices_damage_without_its_marks
 
 PAID = "SELECT id FROM payments"
 
@@ -97,7 +97,7 @@ def holds_payment(file):
 
 def test_a_single_node_waits_while_it_cannot_keep_its_position(lone_node, run_dir):
     lone_node.run("cluster", "stop", "n1")
-    assert not list(run_dir.glob("saved-*"))
+    assert [file.suffix for file in run_dir.glob("saved-*")] == [".mark"]  # None is left in memory.
     shutil.rmtree(run_dir)
     run_dir.touch()
     assert not start_and_await_decision(lone_node, "TIDELINE_RUN_DIR")
@@ -141,7 +141,7 @@ def test_a_survivor_without_a_folder_for_marks_saves_nothing_once_it_is_alone(ne
     shard = new_shard().up(standbys=1)
     shard.sql("CREATE TABLE payments (id int)")
     shard.await_archive()
-    shard.run("cluster", "stop", "n1")
+    crash(shard, "n1")
     shutil.rmtree(run_dir)
     run_dir.touch()
     shard.run("failover", "--accept-data-loss")

@@ -189,10 +189,10 @@ void record_stop(Storage& storage, Standing& standing, Links& links, std::option
   };
   const auto stored = links.records.update(note_stop, TimeLimit(kLastRecordTime, {}).token());
   if (!stored && known->marked) (void)leave_stop_note(links.config.data_dir, {known->timeline, stopped_at});
-  // An etcd on this machine may go back in time together with the folder.
+  // An etcd on this machine may go back in time together with the folder. Any etcd may be lost.
   if (stored && stored->stopped_at && !links.config.etcd_peers.contains(links.config.name)) {
-    links.records.write_copy();  // So that `recover-etcd` expects no mark.
-    SavedMark::remove(*stored, links.config);
+    links.records.write_copy();  // So that `recover-etcd` expects no mark on another machine.
+    SavedMark::remove_from_memory(*stored, links.config);
   }
 }
 

@@ -92,8 +92,12 @@ Result<SavedMark> SavedMark::begin(const ShardRecord& record, const Config& conf
   return SavedMark(std::move(opened), std::move(file));
 }
 
-void SavedMark::remove(const ShardRecord& record, const Config& config) {
+void SavedMark::remove_from_memory(const ShardRecord& record, const Config& config) {
   remove_run_file(name_of(record, config));
+}
+
+void SavedMark::remove(const ShardRecord& record, const Config& config) {
+  remove_from_memory(record, config);
   if (const Result<Path> path = path_of(record, config)) (void)remove_file(*path);
 }
 

@@ -20,6 +20,7 @@ class SavedMark {
   static Result<LogTip> read(const ShardRecord& record, const Config& config);
   static Result<SavedMark> begin(const ShardRecord& record, const Config& config, Timeline timeline);
   static void remove(const ShardRecord& record, const Config& config);
+  static void remove_from_memory(const ShardRecord& record, const Config& config);
   // An operator makes this in place of a lost mark, to say that the folder is the newest. It counts once.
   static Result<Path> assurance_file(const ShardRecord& record, const Config& config);
 
