@@ -11,12 +11,6 @@ namespace {
 
 using Leavers = std::set<std::string>;
 
-bool guards_copies(const NodeView& node) {
-  const std::string version = node.status.value("version", "");
-  return std::ranges::none_of(std::array{"0.2.", "0.3.", "0.4.", "0.5."},
-                              [&](const char* release) { return version.starts_with(release); });
-}
-
 bool is_sound(const NodeView& node) { return node.state() != "resyncing" && node.state() != "unusable"; }
 
 // As far as a status tells.
@@ -81,9 +75,14 @@ Result<> while_leaving(const ShardLink& link, const std::string& name,
 
 }  // namespace
 
+bool is_older(const NodeView& node) {
+  const std::string version = node.answers() ? node.status.value("version", "") : "";
+  return std::ranges::any_of(std::array{"0.2.", "0.3.", "0.4.", "0.5."},
+                             [&](const char* release) { return version.starts_with(release); });
+}
+
 Result<> guard_older_nodes(const ShardLink& link, const Survey& survey, const std::string& asked,
                            const std::string& leaving, const GuardedStep& step) {
-  const auto is_older = [](const NodeView& node) { return node.answers() && !guards_copies(node); };
   if (std::ranges::none_of(survey.nodes, is_older)) return step();
   const bool asks_older = is_older(*TRY(survey.require_answering(asked)));
   const auto check = [&](const Leavers& others) {
@@ -96,7 +95,7 @@ Result<> guard_older_nodes(const ShardLink& link, const Survey& survey, const st
 Result<> guard_resync_of_older_node(const ShardLink& link, const Survey& survey, const std::string& name,
                                     const GuardedStep& step) {
   const NodeView& node = *TRY(survey.require_answering(name));
-  if (guards_copies(node) || !is_sound(node)) return step();
+  if (!is_older(node) || !is_sound(node)) return step();
   const auto check = [&](const Leavers& others) -> Result<> {
     Result<> enough = require_copies_without(link.survey(), name, others);
     if (enough || enough.error().code != ErrorCode::kConflict) return enough;

@@ -8,6 +8,9 @@
 
 namespace tideline::cli {
 
+// Whether it answers, and runs such a release.
+[[nodiscard]] bool is_older(const NodeView& node);
+
 using GuardedStep = std::function<Result<>()>;
 
 // Runs `step`, which tells `asked` to remove or bar `leaving`, if that is safe. See shard/whole_copies.h.

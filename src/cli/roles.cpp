@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/failover.h"
+#include "cli/older_nodes.h"
 #include "cli/output.h"
 #include "cli/shard_kit.h"
 #include "cli/shard_link.h"
@@ -110,6 +111,12 @@ Result<> recover_etcd(const Flags& flags) {
   TRY(account_for_members(unheard, flags.losses));
   Json arguments = json_of(flags.losses, flags.accept_data_loss);
   arguments["emptied"] = emptied;
+  for (const std::string& name : emptied) {
+    const NodeView& empty = *TRY(all.require_member(name));
+    if (is_older(empty)) continue;
+    const Json mark = TRY(link.call(empty.member, "member.mark", {{"shard_id", newest.id}}));
+    arguments["marks_of_emptied"][name] = mark.at("epoch");
+  }
   const Json result = TRY(link.call_with_progress(node->member, "record.recover", arguments));
   TRY(remember_members(flags.shard, link));
   if (flags.json) {

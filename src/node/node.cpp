@@ -17,6 +17,7 @@
 #include "node/roles/handover.h"
 #include "node/roles/leader.h"
 #include "node/roles/manual_rewind.h"
+#include "node/roles/members_mark.h"
 #include "node/roles/membership.h"
 #include "node/roles/notices.h"
 #include "node/roles/record_recovery.h"
@@ -192,6 +193,9 @@ class RunningNode final : public Node {
   Result<> remove_member(const std::string& name, bool accept_one_copy) override {
     const std::scoped_lock lock(members_mutex_);
     return remove_from_shard(standing_, links_, service_, name, accept_one_copy);
+  }
+  std::uint64_t members_mark(const std::string& shard_id) override {
+    return read_members_mark({.id = shard_id}, config_);
   }
   Result<ShardRecord> recover_record(const Losses& losses, bool accept_data_loss) override {
     auto recovered = recover_shard_record(standing_, links_, losses, accept_data_loss);

@@ -71,6 +71,8 @@ class Node {
   [[nodiscard]] virtual Result<> set_barred(const std::string& name, bool bar, bool accept_one_copy) = 0;
   [[nodiscard]] virtual Result<> add_member(const Member& member, bool barred) = 0;
   [[nodiscard]] virtual Result<> remove_member(const std::string& name, bool accept_one_copy) = 0;
+  // What this machine recalls of that shard, even beside an empty folder. See NodeReport::members_mark.
+  [[nodiscard]] virtual std::uint64_t members_mark(const std::string& shard_id) = 0;
   // After etcd lost or rolled back its data: writes the shard record anew from what the nodes know.
   // The members in `losses` leave the shard.
   [[nodiscard]] virtual Result<ShardRecord> recover_record(const Losses& losses, bool accept_data_loss) = 0;

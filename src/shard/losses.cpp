@@ -55,6 +55,32 @@ Result<> require_second_copy(const Losses& losses, bool accept_data_loss) {
               fmt::join(losses.members, ", "));
 }
 
+Result<> require_kept_logs(const ShardRecord& known, Reports reports, const Names& lost) {
+  const auto is_unfilled = [](const NodeReport& node) { return node.end == Lsn() || node.end < node.owed; };
+  if (known.timeline == Timeline() || std::ranges::none_of(reports, is_unfilled)) return {};
+  const Names needed = still_needed(known, reports, lost);
+  if (needed.empty() || may_abandon_timeline(known, reports)) return {};
+  return fail(ErrorCode::kConflict,
+              "the last saved writes may exist only in the former log of {}. Nothing was changed; bring that "
+              "back, or add --accept-data-loss",
+              fmt::join(needed, " or "));
+}
+
+Result<> require_one_history(const ShardRecord& known, Reports reports, const NodeReport& best) {
+  if (known.lossy_timeline > known.timeline.number) return {};
+  // Only a primary goes past what is saved. A node on an earlier timeline may have been one.
+  const auto witness = std::ranges::find_if(reports, [&](const NodeReport& node) {
+    const Lsn saved = std::min(std::max(node.replayed, node.owed), node.end);
+    return node.name != known.primary && node.history.newest() == known.timeline &&
+           saved > node.history.fork_from(best.history);
+  });
+  if (witness == reports.end()) return {};
+  return fail(ErrorCode::kConflict,
+              "{0} has saved writes that {1} lacks, and {1} has led since. Nothing was changed. To keep "
+              "those of {0}, stop {1} and pass --without {1}; to keep those of {1}, add --accept-data-loss",
+              witness->name, best.name);
+}
+
 Result<> require_no_sole_holder(const ShardRecord& known, Reports reports, const History& archived) {
   const auto refuse = [&](std::string_view why) {
     return fail(ErrorCode::kConflict, "{}. Nothing was changed; bring back {}, or add --accept-data-loss",

@@ -14,6 +14,7 @@ struct Losses {
   bool may_return = false;  // The members are only removed, so their machines may start again as they were.
   bool second_repository = false;
   Names emptied;  // Those of `members` that run again on an empty folder, and stay in the shard.
+  std::map<std::string, std::uint64_t> marks_of_emptied;  // See NodeReport::members_mark.
 
   [[nodiscard]] Names gone_for_good() const { return may_return ? Names() : members; }
 };
@@ -33,6 +34,13 @@ struct Losses {
 
 // Every saved byte is on two nodes, so one may be missing. kConflict for more, unless the loss is accepted.
 [[nodiscard]] Result<> require_second_copy(const Losses& losses, bool accept_data_loss);
+
+// A node that has begun again on an empty folder may have a copy of the record, but is no whole disk.
+// kConflict if that leaves no log of a pair that saved writes. The disks of `lost` are gone.
+[[nodiscard]] Result<> require_kept_logs(const ShardRecord& known, Reports reports, const Names& lost);
+
+// kConflict if `best` lacks log that a standby knows to be saved, and that nobody has given up.
+[[nodiscard]] Result<> require_one_history(const ShardRecord& known, Reports reports, const NodeReport& best);
 
 // For a record that is rebuilt from `reports`, which leave out some member of `known`: kConflict if that one
 // alone may have held saved writes, or if a rollback began there.

@@ -55,8 +55,7 @@ bool members_have_rivals_notice(const ShardRecord& record, Reports reports) {
 
 bool may_be_left_behind(const ShardRecord& record, Reports reports) {
   const NodeReport* primary = report_of(reports, record.primary);
-  return record.members.size() > 1 &&
-         (primary == nullptr || !is_named(record, *primary) || primary->promised != record.timeline);
+  return primary == nullptr || !is_named(record, *primary) || primary->promised != record.timeline;
 }
 
 Doubt doubt_about(const ShardRecord& record, const Seat& asker, Reports reports, Restarts restarts) {

@@ -212,7 +212,7 @@ def test_the_next_primarys_machine_shows_a_removal_that_had_no_primary(new_shard
     shard.run("pause")
     shard.sql(Payments.TABLE)
     shard.await_archive()
-    shard.run("cluster", "stop", "n1")
+    crash(shard, "n1")
     shard.run("failover", "--accept-data-loss")
     for name, copy in (("n2", "older"), ("etcd", "snapshot")):
         shard.run("cluster", "stop", name)

@@ -45,11 +45,42 @@ def test_two_empty_folders_are_a_loss_that_must_be_accepted(steady_shard):
     assert "--accept-data-loss" in steady_shard.heard("recover-etcd").stderr
 
 
+def test_an_empty_folder_with_a_copy_of_the_record_is_no_whole_disk(steady_shard):
+    shard = steady_shard
+    write_without_n3_and_crash(shard, PAY)
+    shutil.rmtree(shard.dir / "n1")
+    for name in ("n1", "n3"):
+        shard.run("cluster", "start", name)
+    eventually("it has read the record", (shard.dir / "n1/shard.json").exists)
+    crash(shard, "n1", "n3")
+    restart_beside_an_empty_etcd(shard, ["n1", "n3"])
+    assert "--accept-data-loss" in shard.heard("recover-etcd", "--without", "n2").stderr
+
+
 def test_a_folder_that_lacks_only_its_copy_of_the_record_is_not_taken_for_empty(steady_shard):
     write_without_n3_and_crash(steady_shard, PAY)
     (steady_shard.dir / "n1/shard.json").unlink()
     restart_beside_an_empty_etcd(steady_shard, ["n1", "n2", "n3"])
     assert "--without n1" in steady_shard.refusal("recover-etcd")
+
+
+def test_a_single_nodes_mark_outlives_its_clean_stop(lone_node):
+    shard = lone_node
+    shard.sql(TABLE)
+    shard.await_archive()
+    shard.run("cluster", "stop", "n1")
+    shutil.copytree(shard.dir / "n1", shard.dir / "older")
+    (shard.dir / "repo").rename(shard.dir / "away")
+    shard.run("cluster", "start", "n1")
+    shard.sql(PAY, node=shard.primary())
+    shard.run("cluster", "stop", "n1")
+    (shard.dir / "away").rename(shard.dir / "repo")
+    shutil.rmtree(shard.dir / "n1")
+    (shard.dir / "older").rename(shard.dir / "n1")
+    restart_beside_an_empty_etcd(shard, ["n1"])
+    assert shard.heard("recover-etcd").returncode == 0
+    eventually("a decision", lambda: shard.status()["primary"] or "on this machine" in shard.reason("n1"))
+    assert not shard.status()["primary"]
 
 
 def test_a_recovery_does_not_hide_what_a_growing_shard_saved_alone(lone_node):

@@ -11,7 +11,7 @@ import tomllib
 
 import harness
 import pytest
-from harness import STEADY, Payments, eventually
+from harness import Payments, eventually
 from known_issues import known_issue, shows_the_bug
 from unarchived_writes import crash
 

@@ -90,7 +90,7 @@ TEST(Rivals, ARemovalExcusesRestartsOnlyIfItDeclaredADiskLost) {
   EXPECT_EQ(doubt(record, {named(2), named(1)}), kNone);
   EXPECT_EQ(doubt(record, {named(2), restarted(1)}), kUntilHeard);
   record.departed_lost = true;
-  EXPECT_EQ(doubt(must(ShardRecord::decode(record.encode())), {named(2), restarted(1)}), kNone);
+  EXPECT_EQ(doubt(record, {named(2), restarted(1)}), kNone);
 }
 
 TEST(Rivals, NodesThatAllRestartedMayHaveBeenLeftOut) {

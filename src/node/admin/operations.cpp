@@ -62,6 +62,7 @@ Result<Json> failover(Node& node, const Json& given, Stop /*stop*/) {
 Result<Json> recover_record(Node& node, const Json& given, Stop /*stop*/) {
   Losses losses = losses_in(given);
   losses.emptied = names_in(given, "emptied");
+  losses.marks_of_emptied = given.value("marks_of_emptied", losses.marks_of_emptied);
   losses.members.insert(losses.members.end(), losses.emptied.begin(), losses.emptied.end());
   const ShardRecord record = TRY(node.recover_record(losses, given.value("accept_data_loss", false)));
   return Json{{"shard", record.name}, {"members", record.members.size()}};
@@ -74,7 +75,8 @@ Result<Json> roll_back(Node& node, const Json& given, Stop stop) {
                  .timeline = {given.at("timeline"), given.at("timeline_id_prefix").get<std::uint32_t>()}},
       .lost = names_in(given, "without"),
       .accept_data_loss = given.value("accept_data_loss", false),
-      .dry_run = given.value("dry_run", false)};
+      .dry_run = given.value("dry_run", false),
+      .hears_all = true};
   return json_of(TRY(node.roll_back(request, stop)));
 }
 
@@ -200,6 +202,9 @@ constexpr auto kOperations = std::to_array<Entry>({
    }},
   {"member.remove", Kind::kLongWork, [](Node& node, const Json& given, Stop) {
      return nothing(node.remove_member(given.at("name"), given.value("accept_one_copy", false)));
+   }},
+  {"member.mark", Kind::kRead, [](Node& node, const Json& given, Stop) -> Result<Json> {
+     return Json{{"epoch", node.members_mark(given.at("shard_id"))}};
    }},
   {"record.recover", Kind::kLongWork, recover_record},
   {"backup.start", Kind::kChange, [](Node& node, const Json& given, Stop) -> Result<Json> {

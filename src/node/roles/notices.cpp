@@ -124,12 +124,9 @@ Result<> give_notice(Links& links, const ShardRecord& record, const ShardRecord&
 
 void announce_members(Links& links, const ShardRecord& before, const ShardRecord& stored,
                       const std::stop_token& stop) {
-  // Two members elect only together, but one of them may be on an older disk.
-  const bool outgrows_pair = before.members.size() == 2 && stored.members.size() > 2 && !before.growing;
-  const bool has_witnesses = outgrows_pair || may_leave_voters_behind(before, stored);
-  if (!has_witnesses && before.members.size() > 2) return;
+  // One or two members need no notice beforehand, but one of them may come back on an older disk.
+  if (before.members.size() > 2 && !may_leave_voters_behind(before, stored)) return;
   store_members_mark(links, stored);
-  if (!has_witnesses) return;
   const Names silent = Notice(links, notice_of_epoch(stored), two_of_both(before, stored))
                            .give(TimeLimit(kLongestAnnouncement, stop).token());
   if (!silent.empty())

@@ -19,7 +19,7 @@ namespace tideline {
                                    const std::stop_token& stop, const Names& lost = {});
 
 // Once `stored` has replaced `before`: tells the witnesses of may_leave_voters_behind() that the change took
-// effect, if they answer.
+// effect, if they answer. A shard of one or two members always tells another, or else the repository.
 void announce_members(Links& links, const ShardRecord& before, const ShardRecord& stored,
                       const std::stop_token& stop);
 

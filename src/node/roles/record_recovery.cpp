@@ -1,13 +1,19 @@
 #include "node/roles/record_recovery.h"
 
+#include <ranges>
+
 #include "base/logging.h"
+#include "node/common/time_limit.h"
 #include "node/roles/archived_log.h"
+#include "repo/store/notices.h"
+#include "shard/notice.h"
 #include "shard/sync_set.h"
 
 namespace tideline {
 namespace {
 
 constexpr Duration kPatience = 5s;
+constexpr Duration kLongestRead = 1min;
 
 Result<std::vector<NodeReport>> ask_everyone(Standing& standing, Links& links, const ShardRecord& record,
                                              const Question& question) {
@@ -18,15 +24,47 @@ Result<std::vector<NodeReport>> ask_everyone(Standing& standing, Links& links, c
   return std::move(answers.reports);
 }
 
+// The epochs of the last changes of members, by who recalls them.
+using Recollections = std::map<std::string, std::uint64_t>;
+
+std::uint64_t last_announced(const Notices& notices) {
+  for (const std::uint64_t notice : std::views::reverse(notices)) {
+    if (notice == epoch_of(notice)) return notice;
+  }
+  return 0;
+}
+
+// The repository must answer only if a member is missing, as for the archive.
+Result<Notices> read_repositorys_notices(Links& links, const Losses& losses, const std::stop_token& stop) {
+  if (!links.repo.repository() || losses.repository) return Notices();
+  const TimeLimit limit(losses.members.empty() ? kPatience : kLongestRead, stop);
+  Result<Notices> notices = repo::read_notices(*links.repo.repository(), limit.token());
+  if (notices || losses.members.empty()) return notices.value_or(Notices());
+  return fail(ErrorCode::kUnavailable,
+              "the repository may know of later members, and cannot be read: {}. Bring it back, or if it is "
+              "gone for good, pass --without-repository",
+              notices.error().message);
+}
+
+Recollections recollections_of(Reports reports, const Losses& losses, const Notices& in_repository) {
+  Recollections all{{"the repository", last_announced(in_repository)}};
+  for (const auto& [name, mark] : losses.marks_of_emptied) all["the machine of " + name] = mark;
+  for (const NodeReport& node : reports)
+    all["the machine of " + node.name] = std::max(node.members_mark, last_announced(node.notices));
+  return all;
+}
+
 // Otherwise writes may have been saved by members that `known` lacks, or by one of them alone.
-Result<> require_no_forgotten_change(const ShardRecord& known, Reports reports) {
-  const auto witness = std::ranges::max_element(reports, {}, &NodeReport::members_mark);
-  if (witness == reports.end() || witness->members_mark <= known.generation) return {};
-  return fail(ErrorCode::kConflict,
-              "the machine of {0} recalls a change of members, or a rollback, that none of these nodes has, "
-              "so {0} is on an older folder, and later writes may be lost. Nothing was changed; start its "
-              "newest folder or the later members, or add --accept-data-loss",
-              witness->name);
+Result<> require_no_forgotten_change(const ShardRecord& known, const Recollections& recollections) {
+  for (const auto& [witness, epoch] : recollections) {
+    if (epoch <= known.generation) continue;
+    return fail(ErrorCode::kConflict,
+                "{} recalls a change of members, or a rollback, that none of these nodes has, so later "
+                "writes may be lost. Nothing was changed; start the newest folders, and name the later "
+                "members in admin_seeds, or add --accept-data-loss",
+                witness);
+  }
+  return {};
 }
 
 // The revision to replace, unless etcd's record is as new as anything that the members have seen.
@@ -81,6 +119,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
                 .proven
           : TRY(account_for_archives(links.repo, known, own[0].history, own, losses, standing.stopping()))
                 .log;
+  const Notices notices = TRY(read_repositorys_notices(links, losses, standing.stopping()));
   std::vector<NodeReport> probed = TRY(ask_everyone(standing, links, record, {.patience = kPatience}));
   record.revision = TRY(revision_to_replace(links, known, probed));
   for (const NodeReport& report : probed) {
@@ -108,7 +147,10 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
         archive.end);
   }
   const bool leaves_out = record.members.size() < known.members.size();
-  Result<> whole = require_no_forgotten_change(known, probed);
+  const Recollections recollections = recollections_of(probed, losses, notices);
+  Result<> whole = require_no_forgotten_change(known, recollections);
+  if (whole) whole = require_kept_logs(known, probed, losses.members);
+  if (whole) whole = require_one_history(known, probed, best_log(record, probed, known.primary));
   if (whole && leaves_out) whole = require_no_sole_holder(known, probed, archive.history);
   if (!accept_data_loss) TRY(whole);
   probed.push_back(archive.as_report());
@@ -126,7 +168,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   record.forget_departed();
   record.incarnations.clear();
   record.closed_at.reset();
-  record.marked = known.marked && !known.stopped_at;  // A recorded stop removes the mark.
+  record.marked = known.marked && !known.stopped_at;  // After a clean stop, the node may have moved.
   record.stopped_at.reset();
   for (const NodeReport& report : reports) {
     if (report.promised != record.claimed)
@@ -144,6 +186,10 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
     record.sync_set.clear();
     record.incarnations = {{known.primary, kAbsent}};
   }
+  // No election goes by a record that is older than these.
+  for (const std::uint64_t epoch : std::views::values(recollections))
+    record.generation = std::max(record.generation, epoch);
+  record.generation = std::max(record.generation, newest_of(notices));
   record.begin_epoch();
   if (leaves_out) record.generation += kRecoveryLeap;
   std::ranges::sort(record.sync_set);

@@ -1,0 +1,20 @@
+# `recover-etcd` asked too few witnesses about changes of members
+
+**Found by** the outside checks of the core and of the operator's tools, before 0.6.0 was released.
+
+**How it showed.** In each case `recover-etcd` exited 0 without a flag, and a payment that was not archived was gone:
+
+- A pair gained a third node while its standby was down, and then lost the primary's disk. The old standby recovered etcd without the newcomer, which ran and had the payment.
+- Both standbys were removed, and the primary's whole machine went back. The election refused because of the repository's notice, and advised the command.
+- A pair removed its standby, and the primary returned on an empty folder beside its mark.
+
+**Cause.** [The check](recovery-passed-over-a-marked-change.md) went only by marks in the members' reports. An empty node gives none. The repository's notices were not read, and nor were the members'.
+
+**Fix.** The command now hears all of those. It asks an empty node for its machine's mark through the admin API. The repository must answer if a node is left out, as for the archive.
+The new record is later than all that they recall, so that no election refuses it afterwards.
+
+**Not chosen.** Refusing for any later notice. One of an election or of a seat is often later than the standbys' copies of the record, when nothing is lost.
+
+**Tests.** `test_the_repository_shows_a_newcomer_that_the_recovery_does_not_know`, and `test_a_removal_is_recalled_beside_an_empty_folder`.
+
+**Cost.** One listing of the repository. If a copy of the shard has changed its members on the original's repository, the original's recovery needs `--accept-data-loss`.
