@@ -15,3 +15,10 @@ A member's incarnation could not serve as the id, since each restart changes it.
 **Test.** `test_new_machines_under_the_old_names_do_not_lower_the_retention`, and in `ShardSettings`: `ReplacingEveryMemberIsNoEdit`, `ANewMachineUnderAnOldNameIsNoEdit` and `NewMembersMayKeepMoreAndTurnTheScheduleOn`.
 
 **Cost.** A new folder adds a version of the settings. An operator who changes the retention only by replacing machines must confirm it with `settings set`. A node that still runs 0.5.0 tells no id, so it goes by its name.
+
+## Two gaps
+
+The outside check of the operator's tools found both.
+
+- The settings of 0.5.0 name no member, and its nodes tell no id of their folder. So machines that were rebuilt for the upgrade passed for edited ones. A node now counts as new unless its id was noted. The cost is that an edit of the retention which reaches every node together with the upgrade needs a `settings reset`, as `status` says. **Test:** `ShardSettings.MachinesThatAreRebuiltForAnUpgradeAreNoEdit`.
+- `settings set` with the shard's own value did not end the dispute, though the manual says so. The command now notes what those files say. **Test:** `ShardSettings.ACommandEndsTheDisputeWithNewMembersFiles`.

@@ -90,6 +90,24 @@ TEST(ShardSettings, ANewMachineUnderAnOldNameIsNoEdit) {
   }
 }
 
+TEST(ShardSettings, MachinesThatAreRebuiltForAnUpgradeAreNoEdit) {
+  MemberFiles rebuilt = keeping({2, 2});
+  rebuilt.folders = {{"m0", "new"}, {"m1", "newer"}};
+  const SettingValues agreed = file({{"backup_keep", "84"}});
+  const StoredSettings of_0_5{.version = 1, .values = {{"backup_keep", "84"}}, .files = agreed};
+  for (StoredSettings shard : {of_0_5, follow_files(of_0_5, keeping({84, 84}))})
+    EXPECT_EQ(kept(shard, rebuilt), 84);
+}
+
+TEST(ShardSettings, ACommandEndsTheDisputeWithNewMembersFiles) {
+  StoredSettings shard = follow_files({}, keeping({12, 12}));
+  const MemberFiles newer{.known = {{"new", file({{"backup_keep", "84"}})}}};
+  EXPECT_EQ(kept(shard, newer), 84);
+  shard = must(with_changes(shard, {{"backup_keep", "12"}}));
+  EXPECT_EQ(kept(shard, newer), 12);
+  EXPECT_TRUE(overruled(shard, newer.known.at("new")).empty());
+}
+
 TEST(ShardSettings, NewMembersMayKeepMoreAndTurnTheScheduleOn) {
   StoredSettings shard = follow_files({}, keeping({12, 12}));
   const SettingValues newer = file({{"backup_keep", "84"}, {"backup_at", "02:30"}});

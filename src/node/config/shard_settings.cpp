@@ -29,20 +29,29 @@ std::string key_of_folder(const std::string& node) { return key_for(node, "(fold
 // In `files` too: a value for the schedule in which a member's file differed when it was last heard.
 constexpr std::string_view kBeforeWish = ".(wish).";
 
+// In `files` too: that the values are an older shard's, and this one's files have yet to be compared.
+constexpr const char* kInherited = "(inherited)";
+
 std::string folder_of(const std::string& node, const MemberFiles& files) {
   const auto found = files.folders.find(node);
   return found == files.folders.end() ? "" : found->second;
 }
 
-// A new machine may have an old member's name. 0.5.0 tells no id.
+// A new machine may have an old member's name. 0.5.0 tells no id, so an upgraded node may be a new one too.
 bool is_noted(const SettingValues& noted, const std::string& node, const MemberFiles& files) {
-  return files.known.contains(node) &&
-         (has(noted, key_of_folder(node), folder_of(node, files)) || has(noted, key_of_folder(node), ""));
+  return files.known.contains(node) && has(noted, key_of_folder(node), folder_of(node, files));
 }
 
-bool names_members(const SettingValues& noted) {
-  return std::ranges::any_of(noted,
-                             [](const auto& entry) { return entry.first.ends_with(key_of_folder("")); });
+// What all members' files had before any edit, if that is the same.
+std::optional<std::string> noted_of_all(const SettingValues& noted, const std::string& key) {
+  std::optional<std::string> common;
+  for (const auto& [name, id] : noted) {
+    if (!name.ends_with(key_of_folder(""))) continue;
+    const auto own = noted.find(key_for(name.substr(0, name.rfind('.')), key));
+    if (own == noted.end() || common.value_or(own->second) != own->second) return std::nullopt;
+    common = own->second;
+  }
+  return common;
 }
 
 // Whether every member came with the value that all files now have, so that nobody has edited one.
@@ -51,7 +60,7 @@ bool came_with_members(const SettingValues& noted, const std::string& key, const
   const auto had_another = [&](const auto& member) {
     return is_noted(noted, member.first, files) && !has(noted, key_for(member.first, key), value);
   };
-  return names_members(noted) && std::ranges::none_of(files.known, had_another);
+  return !noted.contains(kInherited) && std::ranges::none_of(files.known, had_another);
 }
 
 bool bears_on_expiry(const std::string& key) {
@@ -65,7 +74,7 @@ void follow_change(StoredSettings& shard, const std::string& key, const std::str
   if (edited && is_of_schedule(key) && has(shard.values, key, value)) {
     // The files only repeat what a command gave. One of 0.5.0 left no word of that.
     edited = false;
-    if (names_members(shard.files)) shard.files[key_of_command(key)] = value;
+    if (!shard.files.contains(kInherited)) shard.files[key_of_command(key)] = value;
   } else if (edited && is_of_schedule(key)) {
     // Those files may be older or newer. They stay overruled(), so expiry heeds both values.
     if ((is_default || bears_on_expiry(key)) && came_with_members(shard.files, key, value, files)) return;
@@ -167,6 +176,7 @@ StoredSettings follow_files(StoredSettings shard, const MemberFiles& files) {
     if (!std::ranges::all_of(files.known, agrees)) continue;
     if (!has(shard.files, key, value)) follow_change(shard, key, value, has(defaults, key, value), files);
   }
+  shard.files.erase(kInherited);
   note_members(shard.files, files);
   note_wishes(shard, files);
   return shard;
@@ -180,6 +190,8 @@ Result<StoredSettings> with_changes(StoredSettings shard, const SettingChanges& 
     if (value) shard.values[key] = trial.shared_values().at(key);
     if (value && is_of_schedule(key)) {
       shard.files[key_of_command(key)] = shard.values[key];
+      // That also overrules files which came with new members.
+      if (const auto common = noted_of_all(shard.files, key)) shard.files[key] = *common;
       continue;
     }
     // Else an earlier edit of one file would pass for a later one; see values_at_start().
@@ -193,6 +205,7 @@ Result<StoredSettings> with_changes(StoredSettings shard, const SettingChanges& 
 StoredSettings inherited_from(const StoredSettings& old_shard) {
   StoredSettings settings{.values = old_shard.values, .files = Config().shared_values()};
   std::erase_if(settings.values, [](const auto& entry) { return !is_of_schedule(entry.first); });
+  settings.files[kInherited] = "";
   for (const auto& [key, value] : settings.values) {
     if (old_shard.files.contains(key_of_command(key))) settings.files[key_of_command(key)] = value;
   }
