@@ -212,6 +212,12 @@ void Restores::check() {
 
   check_incrementals(overview);
 
+  // One that is pinned after a boot may outlive the log, and then promises only its end mark.
+  for (const repo::BackupInfo& pinned : overview.backups) {
+    if (pinned.outlives_log && pinned.end >= has_tables_)
+      restore({.lsn = pinned.end, .backup = pinned.id}, "the end mark of " + pinned.id);
+  }
+  std::erase_if(overview.backups, std::mem_fn(&repo::BackupInfo::outlives_log));
   const std::string backup = overview.backups.empty()         ? ""
                              : last_rows_ && dice().one_in(2) ? overview.backups.back().id
                                                               : dice().pick(overview.backups).id;
