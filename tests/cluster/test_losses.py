@@ -4,6 +4,7 @@ import shutil
 import signal
 
 import harness
+import pytest
 from harness import Payments, eventually, position
 
 PAID = "SELECT * FROM payments"
@@ -50,6 +51,52 @@ def test_a_forced_failover_needs_the_archive_and_a_word_on_each_member(shard):
         shard.run("node", "remove", name, "--accept-one-copy")
     assert shard.primary() == "n3"
     assert shard.sql(PAID) == [(1, 5)]
+
+
+def put_back_a_folder_that_lacks_an_archived_payment(lone_node):
+    """Gives the chunks that hold what it lacks."""
+    lone_node.sql(Payments.TABLE)
+    lone_node.await_archive()
+    lone_node.snapshot("n1", "older")
+    earlier = set(lone_node.dir.glob("repo/log/*/*/*"))
+    for number in (1, 2):
+        lone_node.sql(f"INSERT INTO payments VALUES ({number}, 5)")
+        lone_node.await_archive()
+    lone_node.run("cluster", "stop", "n1")
+    shutil.rmtree(lone_node.dir / "n1")
+    (lone_node.dir / "older").rename(lone_node.dir / "n1")
+    return sorted(set(lone_node.dir.glob("repo/log/*/*/*")) - earlier)
+
+
+def test_the_election_after_a_forced_failover_that_crashed_takes_the_archive(lone_node):
+    put_back_a_folder_that_lacks_an_archived_payment(lone_node)
+    lone_node.run("cluster", "start", "n1", env={"TIDELINE_FAULTS": "election.claimed=crash"})
+    lone_node.await_state("n1", "catching_up")
+    lone_node.run("failover", "--accept-data-loss", check=False)
+    lone_node.await_state("n1", "down")
+    lone_node.run("cluster", "start", "n1")
+    assert sorted(lone_node.sql(PAID, node=lone_node.primary())) == [(1, 5), (2, 5)]
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_forced_failover_that_could_not_read_the_archive_does_not_give_it_up(lone_node, folder, returns):
+    chunk = put_back_a_folder_that_lacks_an_archived_payment(lone_node)[0]
+    chunk.rename(folder / "chunk")
+    start(lone_node, "n1")
+    refusal = lone_node.refusal("failover", "--accept-data-loss")
+    log = lone_node.dir / "n1.log"
+    ended = log.read_text().count("election.ended")
+    eventually(
+        "the next election has an outcome",
+        lambda: lone_node.status()["primary"] or log.read_text().count("election.ended") > ended + 1,
+    )
+    assert not lone_node.status()["primary"]
+    assert "--without-repository" in refusal
+    if returns:
+        (folder / "chunk").rename(chunk)
+    else:
+        lone_node.run("failover", "--accept-data-loss", "--without-repository")
+    assert sorted(lone_node.sql(PAID, node=lone_node.primary())) == ([(1, 5), (2, 5)] if returns else [])
 
 
 def test_recovering_etcd_with_a_loss_keeps_what_was_archived(shard):

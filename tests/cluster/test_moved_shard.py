@@ -179,6 +179,33 @@ def test_a_copy_of_whole_disks_cannot_expire_the_originals_backups(lone_node, fo
     assert not list(backup.glob("pages/*"))
 
 
+def test_a_single_node_goes_on_after_its_copy_has_expired_the_log_between_them(lone_node, folder, run_dir):
+    lone_node.sql(Payments.TABLE)
+    lone_node.run("backup", "create")
+    lone_node.down()
+    parts = (lone_node.dir / "n1", lone_node.dir / "etcd", run_dir)
+    for part in parts:
+        shutil.copytree(part, folder / "original" / part.name)
+    lone_node.run("cluster", "up")
+    for number in range(4):
+        lone_node.sql(f"INSERT INTO payments VALUES ({number}, 1)")
+        lone_node.run("backup", "create")
+    lone_node.run("backup", "expire", "--keep", 1, "--grace", "0s")
+    lone_node.down()
+
+    for part in parts:
+        put_in_place(folder / "original" / part.name, part)
+    for name in ("etcd", "n1"):
+        lone_node.run("cluster", "start", name)
+    lone_node.await_state("n1", "catching_up")
+    assert "--without-repository" in lone_node.refusal("failover", "--accept-data-loss")
+    lone_node.run("failover", "--accept-data-loss", "--without-repository")
+    assert lone_node.sql("SELECT id FROM payments") == []
+    await_pulse(lone_node)
+    lone_node.run("backup", "claim")
+    lone_node.run("backup", "create")
+
+
 def test_a_repository_with_room_for_only_small_objects_gives_no_grace(mount, folder, new_shard):
     disk = mount(folder / "disk", "-t", "tmpfs", "-o", "size=64m", "tmpfs")
     node = new_shard().up("--repo", disk / "repo", standbys=0)

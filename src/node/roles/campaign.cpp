@@ -104,7 +104,12 @@ class Fetcher {
     if (archive.history.newest().number >= claim.claimed.number)
       return fail(ErrorCode::kConflict, "timeline {} was archived meanwhile",
                   archive.history.newest().number);
-    return fetch_from_archive(repository, archive.as_report(), archive.end, stop);
+    const Result<> fetched = fetch_from_archive(repository, archive.as_report(), archive.end, stop);
+    if (fetched || !repo::is_about_contents(fetched.error())) return fetched;
+    return fail(fetched.error().code,
+                "{}. Put that back, or restore from the repository. To give up the rest of its log, run "
+                "`tideline failover --accept-data-loss --without-{}repository`",
+                fetched.error().message, repository == links_.repo.repository() ? "" : "second-");
   }
 
  private:
@@ -266,6 +271,7 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
   losses.second_repository |= record.lost_second_repository;
   const bool takes_archive = mandate == Mandate::kAcceptDataLoss || record.awaits_archive;
   std::vector<NodeReport> known(probed.begin(), probed.end());
+  bool lacks_archived_log = false;
   if (takes_archive) {
     TRY(check_against_members(record, probed));
     // Read here as well, so that a refusal changes nothing, and the claim is later than all that is archived.
@@ -275,6 +281,7 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
             .log;
     TRY(check_could_take(archive, record, probed, links.config.name));
     known.push_back(archive.as_report());
+    lacks_archived_log = archive.is_ahead_of(record, probed);
     if (!losses.repository) TRY(check_keeps_rollback(record, probed, archive));
   } else {
     TRY(check_record_is_current(standing, links, record, probed, called_off, losses.members));
@@ -286,6 +293,12 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
   // It is part of the claim, since followers cut their logs before the timeline is recorded.
   const bool abandons = may_abandon_timeline(record, probed);
   if (mandate == Mandate::kAcceptDataLoss || abandons) claim.lossy_timeline = claim.claimed.number;
+  if (mandate == Mandate::kAcceptDataLoss) {
+    // That loss is not of archived log. Should this election fail, the next must fetch it.
+    claim.awaits_archive = lacks_archived_log;
+    claim.lost_repository = lacks_archived_log && losses.repository;
+    claim.lost_second_repository = lacks_archived_log && losses.second_repository;
+  }
   if (mandate != Mandate::kAcceptDataLoss && abandons) {
     claim.abandoning_timeline = claim.claimed.number;
     claim.loss_before_abandoning = record.last_loss();

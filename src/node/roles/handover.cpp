@@ -210,7 +210,7 @@ Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links, cons
                     .best_owner = best.name};
   if (plan.silent.empty()) {
     const Result<> current = check_record_is_current(standing, links, record, reports, stop, lost);
-    if (!current && current.error().code == ErrorCode::kUnavailable)
+    if (record.awaits_archive || (!current && current.error().code == ErrorCode::kUnavailable))
       plan.silent = plan.unheard.empty() ? Names{"a newer copy of " + best.name} : plan.unheard;
   }
   plan.may_lose = !plan.silent.empty();
