@@ -5,8 +5,10 @@ import os
 import shutil
 
 import harness
-from harness import tideline
+from harness import Payments, eventually, tideline
 from known_issues import known_issue, shows_the_bug
+
+from tests.cluster.test_moved_shard import put_in_place
 
 
 @known_issue("0.5.0 says that it has released a backup that 0.6.0 keeps, but that stays kept")
@@ -44,6 +46,36 @@ def test_a_copy_of_machines_with_their_memory_leaves_the_originals_backups(lone_
     left = [backup["id"] for backup in lone_node.json("backup", "list")]
     with shows_the_bug():
         assert own in left
+
+
+@known_issue("the forced failover of a copy of whole disks claims the repository of a silent original")
+def test_a_forced_failover_of_a_copy_claims_nothing(lone_node, new_shard, run_dir):
+    shard = lone_node
+    shard.sql(Payments.TABLE)
+    shard.await_archive()
+    shard.snapshot("n1", "copy")
+    shard.sql("INSERT INTO payments VALUES (1, 1)")
+    own = shard.json("backup", "create")
+    shard.down()
+
+    # The original leaves no pulse. Its copy has booted, and lacks the payment.
+    put_in_place(shard.dir / "copy", shard.dir / "n1")
+    for file in run_dir.iterdir():
+        file.unlink()
+    shard.run("cluster", "start", "etcd")
+    shard.run("cluster", "start", "n1")
+    shard.run("failover", "--accept-data-loss", "--without-repository")
+    eventually("it pulses", lambda: list(shard.dir.glob(f"repo/pulses/{shard.status()['timeline']:016x}-*")))
+    has_claimed = bool(list(shard.dir.glob("repo/log/claim-*")))
+    shard.run("backup", "create", check=False)
+    shard.run("backup", "expire", "--keep", 1, "--grace", "0s", check=False)
+    shard.down()
+
+    # Nothing of the original's is lost.
+    words = ("--from-repo", shard.dir / "repo", "--timeline", 1, "--backup", own["id"])
+    assert new_shard("original").up(*words, standbys=0).sql("SELECT id FROM payments") == [(1,)]
+    with shows_the_bug():
+        assert not has_claimed
 
 
 @known_issue("a finding in the plain form of 0.5.0 counts in an encrypted repository, whoever wrote it")
