@@ -88,3 +88,16 @@ A check that reads only the folder gives one answer for equal bytes, and must pa
 - **Two digests collide**, once in 2^62.
 
 More local files would only lengthen the list of what must go back together. Another node's copy of the page shows all three, and `compare` and the background check read it.
+
+### Two runs, for a loss before the upgrade
+
+A shard of one node runs 0.3.0, or 0.5.0 after a start on a full disk. Neither keeps a digest. Page P holds a balance of 100, and has been written.
+
+- In run A, a transaction sets that balance to 150. P and its version are written and synced, and the disk loses both.
+- In run B, a transaction of the same size changes a row of a scratch table instead. P is right as it is.
+
+Then both go on alike: they rewrite that scratch row, reuse the pages of earlier row versions, take a full backup, and let the older backups, the archived log and their own log expire. Positions are equal throughout.
+Nothing now names the first transaction's page, so the folder, etcd and the repository hold the same in both. 0.6.0 starts, and is asked for the balance. B must answer 100, so A does too.
+
+With standbys the runs differ, on those alone. But the primary cannot know which page to ask about, since an upgrade by way of 0.4.0 or 0.5.0 has given P's family a digest too. It would have to compare every page before it serves.
+`compare` does that, and the changelog asks for it after an upgrade.

@@ -19,4 +19,29 @@ The bits are the offsets of two empty runs, which every earlier release applies 
 **Test.** `tests/cluster/test_stale_blocks.py`.
 
 **Cost.** Six bytes for each edit, in the log and in patches. A commit of one small row logs 207 bytes, against 186 under 0.5.0. One pass over the page at its first change after loading, and when it is shelved.
-Edits that 0.5.0 wrote have no such check, and one stale block in 17 million passes by chance. `test_a_stale_block_behind_an_edit_of_the_last_release_is_refused` shows the first, and is expected to fail.
+One stale block in 17 million passes that check by chance.
+
+## Behind an edit of 0.5.0
+
+Such an edit has no second checksum, so the first fix left the bug there whole.
+
+**Fix.** A page whose CRC32C is right and whose CRC-64 is wrong must show that a crash can have left it so. Its edits are tried on a copy, in order, and one of three things must happen:
+an edit's second checksum matches; the page's own seal comes right, as when its header is of the newest write; or an edit past the header leads to what one sector holds already, as when that sector is of a newer write.
+Otherwise the page loses its body, and is damaged. This is the idea that was passed over above. It is no whole check, but no real tear fails it, so it can stand where there is no other.
+A page may be loaded before replay has reached all its edits, and those are then read from the log.
+
+**Tests.** `test_so_it_is_behind_an_edit_of_the_last_release`, `StaleSector.*`, which also tears 5,000 pages between random versions, and `LostWrite.IsNotSuspectedOfATornPageThatIsReadAheadOfReplay`.
+
+**Cost.** For each such page, at most one more read of the log that recovery replays. By reading, a sound page could be refused, and then fetched or restored, in one case: 0.5.0 tore it in that way, recovered,
+and changed the newer sector again without ever writing the page.
+
+## What is left has no fix
+
+Take a page with header H, and one unwritten edit by 0.5.0, which sets some bytes of sector S to X. The disk has X in S already. The CRC32C is right, and the CRC-64 is wrong.
+
+- In run A, S held a value that ends in its own CRC32C at H, and the edit replaced it by another, X. A power cut let only S of the page's next write reach the disk. The page is sound after replay, and promise 1 asks that it be served.
+- In run B, S held X at H: the edit is the sum of a change and its undoing. Another sector is stale, and holds an older value that ends in its own CRC32C. The page must be refused.
+
+The edit and all sectors are equal in both. The header's 32 bits of CRC-64 are of a body that the node no longer has: in A of one with S's former bytes, which the edit does not record, and for any such bits there are former bytes that give them.
+The log that made H is deleted. So the node's folder can be equal in both, and a shard of one node whose backups are all later has nothing else to ask. With standbys, `compare` and the background check show it.
+`test_a_stale_block_behind_an_undone_edit_of_the_last_release_is_refused` is run B, and is expected to fail. The case ends once the pages that 0.5.0 changed have been written.

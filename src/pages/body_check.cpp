@@ -43,8 +43,12 @@ void patch_checked_body(char* page, std::size_t offset, ByteView bytes) {
   store(place_of_check(page), others + sum_of_words(page, offset, end));
 }
 
+bool has_body_check(const Edit& edit) {
+  return edit.runs.size() >= kBodyCheckBytes && edit.runs[sizeof(std::uint16_t)] == 0;
+}
+
 bool passes_body_check(const char* page, const Edit& edit) {
-  if (edit.runs.size() < kBodyCheckBytes || edit.runs[sizeof(std::uint16_t)] != 0) return true;
+  if (!has_body_check(edit)) return true;
   Bytes expected;
   Encoder out(expected);
   put_body_check(out, compute_body_check(page));

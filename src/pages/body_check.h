@@ -23,6 +23,7 @@ void put_body_check(Out& out, std::uint32_t check) {
     put_run(out, static_cast<std::uint16_t>(part % (1U << kCheckBitsInRun)), {});
 }
 
+[[nodiscard]] bool has_body_check(const Edit& edit);
 // True if the edit has none.
 [[nodiscard]] bool passes_body_check(const char* page, const Edit& edit);
 

@@ -1,5 +1,8 @@
 #include "pages/loader.h"
 
+#include "log/each_record.h"
+#include "pages/stale_sector.h"
+
 namespace tideline {
 namespace {
 
@@ -78,14 +81,30 @@ std::optional<Lsn> Loader::missing_write(const Frame& frame) {
   return version.position;
 }
 
+bool Loader::has_stale_sector(PageId id, const char* page) {
+  if (!fails_only_its_digest(id, page)) return false;
+  // The edits that replay has passed are pending, and the others are still in the log.
+  const Lsn replayed = position_.replayed.get();
+  if (position_.consistent_at > std::max(replayed, log_.flushed().get())) return false;
+  Bytes edits = PendingEdits::Slot(pending_, id).copy();
+  const Result<> listed = for_each_record(log_, replayed, position_.consistent_at, [&](const Record& record) {
+    return for_each_edit(record.edits, [&](const Edit& edit) {
+      if (edit.page == id) append_copied(edits, edit, record.end);
+    });
+  });
+  return listed && !could_be_torn(id, page, edits, position_.consistent_at);
+}
+
 void Loader::finish_loading(Frame& frame, bool whole) {
+  const bool stale = !whole && has_stale_sector(frame.id, frame.page);
   const std::optional<Lsn> missing = whole ? std::nullopt : missing_write(frame);
   if (!whole) store(frame.page, Lsn());
   {
     // Under the slot's latch, so replay either finds the frame loaded, or has left its edit in time.
     PendingEdits::Slot slot(pending_, frame.id);
     // Later edits might make its CRC32C come out right, though it lacks a change. So none of it is kept.
-    if (missing && slot.oldest() > *missing) std::fill_n(page_body(frame.page), kPageBodyBytes, '\xFF');
+    if (stale || (missing && slot.oldest() > *missing))
+      std::fill_n(page_body(frame.page), kPageBodyBytes, '\xFF');
     const bool torn = !slot.apply(frame.page, !whole, position_.consistent_at);
     if (whole && torn) note_disputed();
     set_torn(frame, torn);

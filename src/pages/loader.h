@@ -14,8 +14,8 @@ namespace tideline {
 // Gives frames their contents: the base page, with its pending edits. Thread-safe.
 class Loader {
  public:
-  Loader(BasePages& base, PendingEdits& pending, const CachePosition& position)
-      : base_(base), pending_(pending), position_(position) {}
+  Loader(BasePages& base, PendingEdits& pending, Log& log, const CachePosition& position)
+      : base_(base), pending_(pending), log_(log), position_(position) {}
 
   // Returns once all these frames are loaded, by this thread or another. Sort them by page.
   [[nodiscard]] Result<> load(std::span<const PagePin> pins);
@@ -26,6 +26,9 @@ class Loader {
   // Zeroes the page without reading it. The caller holds its latch.
   void clear(Frame& frame);
 
+  // For a page as the files have it, which is not intact: whether no crash explains that, though its CRC32C
+  // is right. No edit may then pass it for mended.
+  [[nodiscard]] bool has_stale_sector(PageId id, const char* page);
   void set_torn(Frame& frame, bool torn);
   // Whether it was when last in memory.
   [[nodiscard]] bool torn(PageId id) const;
@@ -61,6 +64,7 @@ class Loader {
 
   BasePages& base_;
   PendingEdits& pending_;
+  Log& log_;
   const CachePosition& position_;
 
   mutable Mutex mutex_;

@@ -139,9 +139,10 @@ Result<> LocalSource::check_on_disk(PageId id, char* page) {
   if (const ReadLatch latch(pin); pin.frame().dirty() && pin.frame().changed.bytes() == kPageBytes) return {};
   // A crash tore it, if its pending edits mend it, or if replay did so in its frame.
   if (pin.frame().dirty() && parts_.checkpointer.redo().get() <= parts_.position.consistent_at) return {};
+  const bool stale = parts_.loader.has_stale_sector(id, page);
   store(page, Lsn());
-  if (PendingEdits::apply(PendingEdits::Slot(parts_.pending, id).copy(), page, true,
-                          parts_.position.consistent_at))
+  if (!stale && PendingEdits::apply(PendingEdits::Slot(parts_.pending, id).copy(), page, true,
+                                    parts_.position.consistent_at))
     return {};
   parts_.loader.note_suspect(id);
   return fail(Loader::damaged_page(id));

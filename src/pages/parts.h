@@ -32,7 +32,7 @@ struct PageCache::Parts {
             [this](const PagePin& pin) { return logged.clean(pin) || pending.shelve(pin); },
             [this](std::span<Frame* const> frames) { pending.warm_for_shelving(frames); }),
         prefaulter(table),
-        loader(base, pending, position),
+        loader(base, pending, log, position),
         logged(control.kept(), log, *files, table, pending, position),
         writer(control, log, *files, loader, logged, position),
         evictor(table, writer, position),

@@ -16,16 +16,6 @@ struct ShelvedRuns {
   Bytes bytes;
 };
 
-template <class Visit>
-void for_each_copied(ByteView copied, Visit visit) {
-  for (Decoder in(copied); !in.finished();) {
-    const auto position = in.get<Lsn>();
-    const std::optional<Edit> edit = Edit::decode(in);
-    CHECK(edit.has_value());
-    visit(*edit, position);
-  }
-}
-
 }  // namespace
 
 PendingEdits::Slot::Slot(PendingEdits& all, PageId page)
@@ -85,10 +75,7 @@ void PendingEdits::Slot::forget() {
 Bytes PendingEdits::Slot::copy() const {
   Bytes copied;
   if (bytes() == 0) return copied;
-  group_->for_each(page_, [&](const Edit& edit, Lsn position) {
-    Encoder(copied).put(position);
-    edit.encode(copied);
-  });
+  group_->for_each(page_, [&](const Edit& edit, Lsn position) { append_copied(copied, edit, position); });
   return copied;
 }
 

@@ -17,6 +17,22 @@
 
 namespace tideline {
 
+// A copy of one page's edits is a list of each one's position and encoding.
+inline void append_copied(Bytes& copied, const Edit& edit, Lsn position) {
+  Encoder(copied).put(position);
+  edit.encode(copied);
+}
+
+template <class Visit>
+void for_each_copied(ByteView copied, Visit visit) {
+  for (Decoder in(copied); !in.finished();) {
+    const auto position = in.get<Lsn>();
+    const std::optional<Edit> edit = Edit::decode(in);
+    CHECK(edit.has_value());
+    visit(*edit, position);
+  }
+}
+
 // The edits that the page files lack, other than those in dirty frames. Thread-safe.
 //
 // Replay adds those of pages that are not in memory. Eviction and checkpoints *shelve* a dirty frame: they

@@ -2,6 +2,7 @@
 
 import psycopg
 import pytest
+from harness import running_release
 from stale_blocks import lose_a_block, read_order, start_again
 
 
@@ -9,6 +10,16 @@ def test_a_stale_block_is_refused_though_recovery_edits_its_page(new_shard):
     shard = new_shard().up(standbys=0, settings=["redo_time=2s"])
     conninfo = shard.conninfo()
     key = lose_a_block(shard)
+    start_again(shard)
+    with pytest.raises(psycopg.Error):
+        read_order(conninfo, key)
+
+
+def test_so_it_is_behind_an_edit_of_the_last_release(new_shard):
+    with running_release("0.5.0"):
+        shard = new_shard().up(standbys=0, settings=["redo_time=2s"])
+        conninfo = shard.conninfo()
+        key = lose_a_block(shard)
     start_again(shard)
     with pytest.raises(psycopg.Error):
         read_order(conninfo, key)

@@ -54,15 +54,33 @@ def test_a_page_that_was_lost_with_its_version_before_the_upgrade_is_not_built_o
         assert shard.sql("UPDATE account SET balance = balance + 1 RETURNING balance") == [(151,)]
 
 
-@known_issue("an edit by 0.5.0 has no second checksum, so a stale block behind it can pass for mended")
-def test_a_stale_block_behind_an_edit_of_the_last_release_is_refused(new_shard):
+@known_issue("a stale block passes for a torn write behind an edit by 0.5.0 that was undone again")
+def test_a_stale_block_behind_an_undone_edit_of_the_last_release_is_refused(new_shard):
     with running_release("0.5.0"):
         shard = new_shard().up(standbys=0, settings=["redo_time=2s"])
         conninfo = shard.conninfo()
-        key = lose_a_block(shard)
+        key = lose_a_block(shard, "BEGIN; UPDATE orders SET n = 1 WHERE id = 7; ROLLBACK")
     start_again(shard)
     with shows_the_bug(), contextlib.suppress(psycopg.Error):
         assert read_order(conninfo, key) == [(sealed(5000),)]
+
+
+@known_issue("a fence that spans over seven levels of a tree cannot be moved")
+def test_a_deleted_key_leaves_the_backups_of_a_tall_tree(new_shard):
+    shard = new_shard().up(standbys=0, settings=["repo_compression=0"])
+
+    def is_backed_up():
+        folder = shard.dir / "repo/backups" / shard.json("backup", "create")["id"]
+        return any(b"-CARD-z" in piece.read_bytes() for piece in folder.glob("pages/*"))
+
+    shard.sql("CREATE TABLE cards (number text PRIMARY KEY)")
+    shard.sql(
+        "INSERT INTO cards SELECT repeat('k', 1500) || md5(n::text) || '-CARD-' || kind "
+        "FROM generate_series(1, 5000) n, (VALUES ('a'), ('z')) kinds (kind)"
+    )
+    shard.sql("DELETE FROM cards WHERE number LIKE '%z'")
+    with shows_the_bug():
+        eventually("it is gone", lambda: not is_backed_up(), patience_s=10)
 
 
 @known_issue("a standby that another program has filled cannot take an unsaved tail, so no election ends")

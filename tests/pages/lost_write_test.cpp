@@ -180,6 +180,32 @@ TEST_F(LostWrite, OfOneBlockIsNotMendedByAnEditThatNoCrashCanHaveTorn) {
   expect_it_is_refused();
 }
 
+TEST_F(LostWrite, IsNotSuspectedOfATornPageThatIsReadAheadOfReplay) {
+  const auto write = [&](Bytes message) {
+    message += bytes_of(crc32c(message));
+    const PagePin pin = must(node_.cache->pin(kVictim));
+    const WriteLatch page(pin);
+    Change change(*node_.cache);
+    change.write(page, 5000, message);
+    return change.commit();
+  };
+  ASSERT_TRUE(node_.log->saved().wait(write("pay 100 to alice")));
+  must(node_.cache->checkpoint());
+  const Bytes older = victim_on_disk();
+  ASSERT_TRUE(node_.log->saved().wait(write("pay 999 to bobby")));
+  const auto expected = contents_of(*node_.cache, kHot.count);
+  {
+    const ArmedFault cut("checkpoint.before_sync", []() -> Result<> { return fail(ErrorCode::kIo, "cut"); });
+    ASSERT_FALSE(node_.cache->checkpoint());
+  }
+  node_.close();
+  put_on_disk(older.substr(0, kPageBytes / 2) + victim_on_disk().substr(kPageBytes / 2));
+  node_.open();
+  ASSERT_TRUE(fails_with(node_.cache->pin(kVictim), ErrorCode::kCorrupt));
+  node_.lead();
+  EXPECT_EQ(contents_of(*node_.cache, kHot.count), expected);
+}
+
 TEST_F(LostWrite, IsNotSuspectedOfABatchThatAFullDiskCutShort) {
   change_pages(*node_.cache, random_, kHot, 100);
   ASSERT_TRUE(node_.log->saved().wait(node_.log->end()));

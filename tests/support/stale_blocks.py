@@ -11,7 +11,7 @@ def sealed(amount):
     return body + crc32c(body).to_bytes(4, "little")
 
 
-def lose_a_block(shard):
+def lose_a_block(shard, later="UPDATE orders SET n = 1 WHERE id = 7"):
     """Crashes the only node, with an edit to replay on a page with a stale block. Gives that order's key."""
     pages = shard.dir / "n1/pages/000000.pages"
 
@@ -27,7 +27,7 @@ def lose_a_block(shard):
     [key] = [key for key in range(1, 8) if BLOCK - 890 <= old.find(sealed(key)) % (2 * BLOCK) < BLOCK]
     shard.sql("UPDATE orders SET body = %s WHERE id = %s", (sealed(5000), key))
     block = written().index(sealed(5000)) // BLOCK * BLOCK + BLOCK
-    shard.sql("UPDATE orders SET n = 1 WHERE id = 7")
+    shard.sql(later)
     saved = shard.saved()
     eventually("that is in a patch", lambda: position(shard.node("n1").get("redo_lsn") or "0/0") >= saved)
     shard.kill("n1")
