@@ -42,7 +42,7 @@ Its loosened checks are in [an entry of their own](loosened-checks.md).
 | Failures without a cause | Unexplained; see [the journal's list](admitted-in-the-journal.md) |
 | `nextval` on an identity's sequence | [Fixed](bugs/a-role-without-rights-could-write.md) |
 | A stream outlives its certificate | Not a bug: a standby proves itself by `peer_secret` |
-| A deleted key stays as a fence | [Fixed](bugs/deleted-key-stayed-as-a-fence.md) unless the move is interrupted. That is open, by reading; no test. It has a row in the known issues |
+| A deleted key stays as a fence | [Fixed](bugs/deleted-key-stayed-as-a-fence.md), but for a very tall tree or a full disk: `test_open_storage.py` |
 | Large packets are dropped one way | Open: `test_a_primary_notices_lost_packets_though_its_own_probes_pass`. In one run nothing was saved for 40 s, and `status` said healthy. With the fault on all connections, that test passes |
 | A loop holds its worker | No such loop is known: `scans_never_yield` was right in [the run of the outside scripts](checks-0.6.0.md). Not run again |
 | A crash between a notice and its change | Open (no test): an election may wait |

@@ -51,7 +51,7 @@ An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" i
 | The list of discarded commits can be short | Not a bug: the list says how much it leaves out. By reading |
 | A restorable range rests on an earlier look | [Fixed](bugs/archive-tier-passed-for-restorable.md) for archive tiers. The look's age is shown, and no look can have none |
 | Log lines are dropped; a caller names itself | Not a bug: `log.dropped` counts them, and all callers share one token. By reading |
-| Deleted rows stay in backups longer | `history_window` is meant to keep them. A key that [stays as a fence](bugs/deleted-key-stayed-as-a-fence.md) is open, by reading; no test |
+| Deleted rows stay in backups longer | `history_window` is meant to keep them. A key that [stays as a fence](bugs/deleted-key-stayed-as-a-fence.md) is fixed, but for a very tall tree or a full disk |
 | Memory outside the settings | Open: `test_a_standby_stays_within_its_memory`, `test_open_transactions_stay_within_query_memory` |
 | Peak is missed in a backup, and on one disk | The first has [a cause and a fix](archive-beside-runs.md), the second [a likely cause](slow-spells.md). Neither was measured on 0.6.0 |
 

@@ -12,4 +12,19 @@
 
 **Cost.** For each such leaf, a look at its left neighbour and one small record. The effect at peak was not measured.
 
-**Limits.** The move is given up if a restart, a split or a merge comes between, or if the fence spans over seven levels. Such a fence, like one that 0.3.0 left, moves when the leaf next loses a key.
+## When something came between
+
+That fix gave the move up in five ways, which were found by reading and then shown by tests.
+
+| What came between | Cause | Fix | Test |
+|---|---|---|---|
+| A restart, or a writer that put the row back itself | The repeated undo found no row, and did not look at the leaf | It looks | `ErasedKeys.LeaveTheFencesThoughARestartEndsTheirUndoing` |
+| A split | The leaf was found again by its last erased key, which may have moved to the new one | It is found by its fence too | `ErasedKeys.LeaveTheFencesThoughTheirLeafIsSplitMeanwhile` |
+| A failed read | The leaf was forgotten before the work | It is forgotten after it | `ErasedKeys.LeaveTheFencesThoughAMergeFails` |
+| A change of a neighbour during the move | The move was tried once | It is tried again | `TreeTest.AFenceMovesThoughItsLeafIsMergedMeanwhile` |
+| The leaf was empty, and its neighbour too full for a longer fence | Neither a move nor a merge was possible | The neighbour is split | `TreeTest.NoEmptyLeafStaysBetweenFullNeighbours` |
+
+**Cost.** Clean-up waits while it cannot read a leaf's neighbour, as it does for the leaf itself.
+
+**Still open.** A fence stays if that split finds the disk full, or if it spans over seven levels, since one record cannot hold all its nodes. Only keys that share most of 1,000 bytes or more make so tall a tree.
+`test_a_deleted_key_leaves_the_backups_of_a_tall_tree` shows the second, and is expected to fail.

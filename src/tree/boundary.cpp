@@ -18,12 +18,12 @@ Bytes next_boundary(TreeNode leaf) {
   return Bytes(first.substr(0, std::ranges::mismatch(leaf.low(), first).in2 - first.begin() + 1));
 }
 
-// Empty if the boundary has gone, or if one Change cannot hold its nodes.
-Result<Seam> pin_seam(const Tree& tree, ByteView boundary) {
+// Empty if the tree changed meanwhile, and none if one Change cannot hold its nodes.
+Result<std::optional<Seam>> pin_seam(const Tree& tree, ByteView boundary) {
   Seam seam;
   for (unsigned level = 0; seam.size() < Change::kMaxPages; ++level) {
     ReadNode right = TRY(tree.find<false>({boundary}, 0, level));
-    if (!right.latch) break;
+    if (!right.latch) return Seam();
     const bool is_top = right.node().low() != boundary;
     right.latch.release();
     seam.push_back(std::move(right.pin));
@@ -32,39 +32,49 @@ Result<Seam> pin_seam(const Tree& tree, ByteView boundary) {
       return level == 0 ? Seam() : std::move(seam);
     }
     ReadNode left = TRY(tree.find<false>({boundary, true}, 0, level));
-    if (!left.latch) break;
+    if (!left.latch) return Seam();
     left.latch.release();
     seam.push_back(std::move(left.pin));
   }
-  return Seam();
+  return std::nullopt;
 }
 
 }  // namespace
 
 Result<> Tree::move_stale_boundary(ByteView key) const {
+  constexpr int kMostAttempts = 100;  // Only a damaged tree takes so many.
+  for (int attempt = 0; attempt < kMostAttempts; ++attempt) {
+    if (TRY(try_to_move_boundary(key))) break;
+  }
+  return {};
+}
+
+Result<bool> Tree::try_to_move_boundary(ByteView key) const {
   Bytes boundary;
   {
     const ReadNode leaf = TRY(find<false>({key}));
-    if (!leaf.node().has_stale_low()) return {};
+    if (!leaf.node().has_stale_low()) return true;
     boundary = leaf.node().low();
   }
-  const Seam seam = TRY(pin_seam(*this, boundary));
-  if (seam.empty()) return {};
+  const std::optional<Seam> pinned = TRY(pin_seam(*this, boundary));
+  if (!pinned) return true;
+  const Seam& seam = *pinned;
+  if (seam.empty()) return false;
 
   std::vector<WriteLatch> latches;
   latches.reserve(seam.size());
   const TreeNode top(latches.emplace_back(seam[0]).body());
-  if (!is_at(top, {boundary}, seam.size() / 2)) return {};
+  if (!is_at(top, {boundary}, seam.size() / 2)) return false;
   const std::size_t parting = top.child_index({boundary});
-  if (parting == 0 || top.key(parting) != boundary) return {};
+  if (parting == 0 || top.key(parting) != boundary) return false;
   for (std::size_t place = 1; place < seam.size(); ++place) {
     const bool is_left = place % 2 == 1;
     const TreeNode parent(latches[place <= 2 ? 0 : place - 2].body());
-    if (page_id(parent.child(parent.child_index({boundary, is_left}))) != seam[place].id()) return {};
+    if (page_id(parent.child(parent.child_index({boundary, is_left}))) != seam[place].id()) return false;
     latches.emplace_back(seam[place]);
   }
   const TreeNode leaf(latches.back().body());
-  if (!leaf.has_stale_low()) return {};
+  if (!leaf.has_stale_low()) return true;
 
   const Bytes moved = next_boundary(leaf);
   const PageNumber right_child = top.child(parting);
@@ -77,7 +87,7 @@ Result<> Tree::move_stale_boundary(ByteView key) const {
     NodeEditor(change, latches[place + 1]).set_low(moved);
   }
   change.commit();
-  return {};
+  return true;
 }
 
 }  // namespace tideline

@@ -27,6 +27,43 @@ NodeImage merged(const WriteLatch& survivor, TreeNode other, bool survivor_is_le
 }  // namespace
 
 Result<> Tree::shrink(Space& space, ByteView key) const {
+  constexpr int kMostSplits = 8;  // Each halves a neighbour, but writers may fill that again.
+  for (int splits = 0;; ++splits) {
+    TRY(merge_upwards(space, key));
+    if (splits == kMostSplits) return {};
+    const Result<bool> again = make_room_for_fence(space, key);
+    // On a full disk, clean-up must go on to what frees pages.
+    if (!again && again.error().code != ErrorCode::kDiskFull) return fail(again.error());
+    if (!again.value_or(false)) return {};
+  }
+}
+
+// An empty leaf's fences are what is left of erased keys. To merge it away, a neighbour must take one.
+Result<bool> Tree::make_room_for_fence(Space& space, ByteView key) const {
+  for (unsigned level = 0;; ++level) {
+    ReadNode found = TRY(find<false>({key}, 0, level));
+    if (!found.latch) return false;
+    const TreeNode node = found.node();
+    if (node.count() <= (level == 0 ? 0U : 1U)) continue;
+    if (level == 0) return false;
+
+    const auto fence = [&](std::size_t index) {
+      return index == 0 ? node.low() : index < node.count() ? node.key(index) : node.high();
+    };
+    const std::size_t empty = node.child_index({key});
+    const bool leftwards = empty + 1 == node.count();
+    const std::size_t taken = fence(leftwards ? empty + 1 : empty).size();
+    const std::size_t dropped = fence(leftwards ? empty : empty + 1).size();
+    const std::size_t growth =
+        level == 1 ? taken - std::min(taken, dropped) : entry_bytes(taken, sizeof(PageNumber));
+    const Bytes neighbour(fence(leftwards ? empty - 1 : empty + 1));
+    found.latch.release();
+    TRY(split(space, neighbour, growth, level - 1));
+    return true;
+  }
+}
+
+Result<> Tree::merge_upwards(Space& space, ByteView key) const {
   // A merge higher up gives the nodes below it new neighbours.
   for (unsigned level = 0;;) {
     if (TRY(merge(space, key, level))) {

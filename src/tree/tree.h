@@ -39,10 +39,10 @@ class Tree {
   // Splits the leaf of `key` unless it has `bytes` to spare. Look again afterwards: one split may
   // not be enough, and others may have used the room.
   [[nodiscard]] Result<> make_room(Space& space, ByteView key, std::size_t bytes) const;
-  // Merges the leaf of `key` with its neighbours while it is underfull and they fit together.
+  // Merges the leaf of `key` with its neighbours while it is underfull and they fit together. An empty one
+  // always goes.
   [[nodiscard]] Result<> shrink(Space& space, ByteView key) const;
   // If the leaf of `key` has a stale low fence, moves that up to its first key, so that no backup holds it.
-  // Gives up if another changes the same nodes meanwhile.
   [[nodiscard]] Result<> move_stale_boundary(ByteView key) const;
   // By the space map. Ask this first if the tree may be gone: a free page can hold anything, even its root.
   [[nodiscard]] Result<bool> exists() const;
@@ -61,9 +61,14 @@ class Tree {
   Result<std::size_t> split_child(Space& space, ReadNode parent, ByteView key, std::size_t bytes) const;
   Result<> push_root_down(Space& space, unsigned level) const;
 
+  Result<> merge_upwards(Space& space, ByteView key) const;
+  // False unless the leaf of `key` is empty and has a neighbour.
+  Result<bool> make_room_for_fence(Space& space, ByteView key) const;
   Result<bool> merge(Space& space, ByteView key, unsigned level) const;
   Result<bool> merge_children(Space& space, ReadNode parent, ByteView key, bool leftwards) const;
   Result<bool> pull_root_up(Space& space, ReadNode root) const;
+  // False if another has changed the same nodes meanwhile.
+  Result<bool> try_to_move_boundary(ByteView key) const;
 
   PageCache& cache_;
   TreeId id_;

@@ -7,7 +7,7 @@ Result<WriteNode> RowRemover::find(TreeId tree, ByteView key) {
     auto leaf = Tree(space_.cache(), tree).find<true>({key}, tree == tree_ ? leaf_ : 0);
     if (!leaf && leaf.error().code == ErrorCode::kNotFound) return WriteNode{};
     if (!leaf) return leaf;
-    if (!untidy_ || (tree == tree_ && leaf->number() == leaf_)) {
+    if (!untidy_ || (tree == tree_ && leaf->node().low() == low_fence_)) {
       tree_ = tree;
       leaf_ = leaf->number();
       return leaf;
@@ -19,9 +19,17 @@ Result<WriteNode> RowRemover::find(TreeId tree, ByteView key) {
 
 Result<> RowRemover::finish() {
   leaf_ = 0;
-  if (!std::exchange(untidy_, false)) return {};
+  if (!untidy_) return {};
+  const Result<> done = tidy();
+  untidy_ = !done && done.error().code != ErrorCode::kNotFound;
+  return done;
+}
+
+// A merge can give the leaf its neighbour's fence.
+Result<> RowRemover::tidy() {
   const Tree tree(space_.cache(), tree_);
   TRY(tree.shrink(space_, removed_key_));
+  TRY(tree.move_stale_boundary(low_fence_));
   return tree.move_stale_boundary(removed_key_);
 }
 
@@ -49,8 +57,13 @@ Result<std::optional<RowHeader>> RowRemover::undo(TreeId tree, ByteView key, Tra
                                                   VersionRef known_at) {
   for (std::optional<RowHeader> taken_back;;) {
     WriteNode leaf = TRY(find(tree, key));
-    const auto index = leaf.latch ? leaf.node().find(key) : std::nullopt;
-    if (!index) return std::nullopt;
+    if (!leaf.latch) return std::nullopt;
+    const auto index = leaf.node().find(key);
+    if (!index) {
+      // Whoever erased it may not have come to tidy the leaf.
+      erase_from(leaf, key, [](NodeEditor&) {});
+      return std::nullopt;
+    }
     const ByteView present = leaf.node().value(*index);
     const RowHeader header = header_of(present);
     if (header.writer != writer) return header;

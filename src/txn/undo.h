@@ -25,12 +25,13 @@ class RowRemover {
     if (leaf.latch) erase_from(leaf, key, edit);
     return {};
   }
-  // Call at the end, and before a tree is destroyed.
+  // Call at the end, and before a tree is destroyed. After a failure, the next call tries again.
   [[nodiscard]] Result<> finish();
 
  private:
   // Without a latch if the tree is gone.
   Result<WriteNode> find(TreeId tree, ByteView key);
+  Result<> tidy();
   // Undoes in a copy what undo() will, so that the leaf changes once. Leaves it empty if the row is to go.
   Result<> take_back(Bytes& stored, std::uint64_t keep, const RowRecord* known, VersionRef known_at);
   template <class Edit>
@@ -41,7 +42,9 @@ class RowRemover {
     edit(editor);
     if (editor.count() != entries) change.commit();
     untidy_ = editor.underfull() || editor.has_stale_low();
-    if (untidy_) removed_key_ = key;
+    if (!untidy_) return;
+    removed_key_ = key;
+    low_fence_ = editor.low();
   }
 
   Space& space_;
@@ -49,6 +52,7 @@ class RowRemover {
   PageNumber leaf_ = 0;
   bool untidy_ = false;
   Bytes removed_key_;  // One of that leaf's.
+  Bytes low_fence_;    // That leaf's. A split may part it from that key.
   Bytes record_;
   Bytes stored_;
 };

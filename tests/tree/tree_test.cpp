@@ -1,4 +1,5 @@
 #include <atomic>
+#include <random>
 
 #include "tree/fixture.h"
 
@@ -102,6 +103,68 @@ TEST_F(TreeTest, NoNodeOfAnyLevelKeepsAnErasedKey) {
       ASSERT_TRUE(!found.latch || !ByteView(found.latch.body(), kPageBodyBytes).contains("gone+z")) << level;
     }
   }
+}
+
+std::vector<Bytes> keys_beside(const Tree& tree, ByteView key) {
+  const ReadNode leaf = must(tree.find<false>({key}));
+  std::vector<Bytes> keys;
+  EntryOrder order;
+  for (const std::uint16_t index : leaf.node().sorted(order)) keys.emplace_back(leaf.node().key(index));
+  return keys;
+}
+
+TEST_F(TreeTest, AFenceMovesThoughItsLeafIsMergedMeanwhile) {
+  const Tree tree = create(100);
+  for (std::size_t row = 0; row < 400; ++row) put(tree, numbered_key(row), Bytes(100, 'v'));
+  const auto next_fence = [&](ByteView key) { return Bytes(must(tree.find<false>({key})).node().high()); };
+  const auto keep_last = [&](ByteView fence, std::size_t count) {
+    const std::vector<Bytes> keys = keys_beside(tree, fence);
+    const WriteNode leaf = must(tree.find<true>({fence}));
+    Change change(*storage.cache);
+    NodeEditor editor(change, leaf.latch);
+    for (const Bytes& key : std::span(keys).first(keys.size() - count))
+      editor.erase(editor.find(key).value());
+    change.commit();
+  };
+  const Bytes fence = next_fence({});
+  const Bytes further = next_fence(fence);
+  keep_last(fence, 8);
+  keep_last(further, 14);
+
+  WriteNode left = must(tree.find<true>({}));
+  std::jthread mover([&] { must(tree.move_stale_boundary(fence)); });
+  while (left.pin.frame().pins < 2) std::this_thread::yield();
+  must(tree.shrink(*space, further));
+  EXPECT_NE(next_fence(fence), further);
+  left.latch.release();
+  mover.join();
+  EXPECT_NE(next_fence({}), fence);
+}
+
+TEST_F(TreeTest, NoEmptyLeafStaysBetweenFullNeighbours) {
+  // Fences within a group of three are long, and those between two groups are short.
+  const auto key_of = [](std::size_t row) {
+    return fmt::format("{:05}{}{}", row / 3, Bytes(600, 'k'), row % 3);
+  };
+  const Tree tree = create(100);
+  Contents lasting;
+  std::mt19937_64 random(1);
+  for (int count = 0; count < 10'000; ++count) {
+    const Bytes key = key_of(random() % 6000);
+    put(tree, key, lasting[key]);
+  }
+  for (auto& [key, value] : lasting) {
+    const std::size_t room = kPageBodyBytes - must(tree.find<false>({key})).node().used_bytes();
+    put(tree, key, value = Bytes(std::min(room, kMaxInlineBytes), 'v'));
+  }
+  for (std::size_t row = 0; row < 6000; row += 23) {
+    for (const Bytes& key : keys_beside(tree, key_of(row))) {
+      erase(tree, key);
+      lasting.erase(key);
+    }
+    ASSERT_GT(must(tree.find<false>({key_of(row)})).node().count(), 0) << row;
+  }
+  EXPECT_TRUE(must(contents_of(tree)) == lasting);
 }
 
 TEST_F(TreeTest, ADestroyedTreesPagesAreReusedAfterARestart) {

@@ -1,0 +1,108 @@
+// A key that parts two leaves is erased, and something comes between that and the move of the fence.
+#include "runtime/fault.h"
+#include "txn/fixture.h"
+#include "txn/undo.h"
+
+namespace tideline::txn {
+namespace {
+
+class ErasedKeys : public TransactionTest {
+ protected:
+  // A key's sequel differs from it only at its end, so no fence between them can be shorter.
+  static Bytes key_of(std::size_t row, char end) { return fmt::format("row {:05} {}", row, end); }
+
+  void fill(Client& client, ByteView ends) const {
+    for (std::size_t row = 0; row < 1000; ++row) {
+      for (const char end : ends) must(client.insert(table, key_of(row * 7 % 1000, end), Bytes(100, 'v')));
+    }
+  }
+
+  [[nodiscard]] Tree tree() const { return {*node.storage.cache, table}; }
+  [[nodiscard]] Space& space() { return *node.database->parts().primary.load()->space; }
+
+  // The keys that end in z and part two leaves.
+  [[nodiscard]] std::vector<Bytes> fences() const {
+    std::vector<Bytes> found;
+    for (Bytes next; !(next = must(tree().find<false>({next})).node().high()).empty();) {
+      if (next.ends_with('z')) found.push_back(next);
+    }
+    return found;
+  }
+
+  void erase(RowRemover& remover, ByteView key) const {
+    must(remover.edit_leaf(table, key, [&](NodeEditor& leaf) { leaf.erase(leaf.find(key).value()); }));
+  }
+};
+
+TEST_F(ErasedKeys, LeaveTheFencesThoughTheirLeafIsSplitMeanwhile) {
+  Client client(node);
+  fill(client, "az");
+  client.commit();
+  const Bytes fence = fences().at(0);
+  Bytes last;
+  {
+    const ReadNode leaf = must(tree().find<false>({fence}));
+    EntryOrder order;
+    last = leaf.node().key(leaf.node().sorted(order).back());
+  }
+  RowRemover remover(space());
+  erase(remover, fence);
+  erase(remover, last);
+  must(tree().make_room(space(), fence, kPageBodyBytes));
+  ASSERT_FALSE(must(tree().find<false>({fence})).node().covers({last}));
+  must(remover.finish());
+  EXPECT_EQ(std::ranges::count(fences(), fence), 0);
+}
+
+TEST_F(ErasedKeys, LeaveTheFencesThoughARestartEndsTheirUndoing) {
+  {
+    Client client(node);
+    fill(client, "a");
+    client.commit();
+    fill(client, "z");
+    client.txn.rollback();
+  }
+  ASSERT_FALSE(fences().empty());
+  for (std::size_t row = 0; row < 1000; ++row) {
+    const Bytes key = key_of(row, 'z');
+    TransactionId writer{};
+    {
+      const ReadNode leaf = must(tree().find<false>({key}));
+      writer = header_of(leaf.node().value(leaf.node().find(key).value())).writer;
+    }
+    must(RowRemover(space()).undo(table, key, writer, 0));
+  }
+  node.restart();
+  node.clean_up();
+  EXPECT_EQ(fences(), std::vector<Bytes>());
+}
+
+TEST_F(ErasedKeys, LeaveTheFencesThoughAMergeFails) {
+  Client client(node);
+  for (std::size_t row = 0; row < 1000; ++row) {
+    for (const char end : {'a', 'z'}) must(client.insert(table, key_of(row, end), Bytes(100, 'v')));
+  }
+  client.commit();
+  const Bytes fence = fences().at(1);
+  const Bytes next = Bytes(must(tree().find<false>({fence})).node().high());
+  RowRemover remover(space());
+  // Its left neighbour is full, so it can only merge with the one that this leaves half empty.
+  must(tree().make_room(space(), next, kPageBodyBytes));
+  std::vector<Bytes> keys;
+  {
+    const ReadNode leaf = must(tree().find<false>({fence}));
+    EntryOrder order;
+    for (const std::uint16_t index : leaf.node().sorted(order)) keys.emplace_back(leaf.node().key(index));
+  }
+  for (const Bytes& key : std::span(keys).first(keys.size() - 5)) erase(remover, key);
+  {
+    const ArmedFault failing("tree.merge.after_step",
+                             []() -> Result<> { return fail(ErrorCode::kIo, "cut"); });
+    ASSERT_FALSE(remover.finish());
+  }
+  must(remover.finish());
+  EXPECT_EQ(std::ranges::count(fences(), fence), 0);
+}
+
+}  // namespace
+}  // namespace tideline::txn
