@@ -37,7 +37,7 @@ An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" i
 | No bound on a switchover's pause | The manual promises none. The pause under load is not measured on 0.6.0 |
 | No bound on reaching the new primary | The same |
 | Catching up at the top rate; a start reads all page versions | Both are costs that the manual states, in [performance](../docs/performance.md) and [scale](../docs/scale.md#memory). Not measured again |
-| More than `redo_distance` is held | Open: `test_a_returning_node_stays_within_redo_distance` |
+| More than `redo_distance` is held | [Fixed](bugs/a-catch-up-outran-redo-distance.md) |
 | A lost kept file shows late | [Fixed](bugs/lost-kept-files-went-unnoticed.md). That it costs a resync is within promise 3 |
 | A lost `positions.1` can make a node unusable | Not a bug: refusing is [a fix](bugs/page-lost-with-all-its-notes.md) for stale pages |
 
@@ -68,7 +68,7 @@ An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" i
 | Standbys answer throughout; reads never wait | See the two rows on standbys above |
 | A barred node never leads | See above. The manual now names the exception |
 | Any standby takes a synchronous one's place | Open, as above |
-| `redo_distance` is the most to replay | Open, as above |
+| `redo_distance` is the most to replay | Fixed, as above |
 | No step depends on the size | A rejoin reads page versions [as it needs them](../docs/scale.md#memory), and at worst all: a thousandth of the data. By reading |
 | A full disk blocks no recovery | Open, as above |
 | A node of 0.4.0 waits, and is not refused | Open (no test) |

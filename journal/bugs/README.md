@@ -390,7 +390,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [One missed pulse let a copy claim the repository](one-missed-pulse.md)
 - [One slow probe began a scan of the whole table](one-slow-probe-began-a-scan.md)
 - [An S3 credentials file could be open to all](open-credentials-file.md)
-- [Three limits of storage that stay open](open-limits-of-storage.md)
+- [Two limits of storage that stay open](open-limits-of-storage.md)
 - [Bugs found through the commands](operations.md)
 - [A consumer's `origin = none` was ignored](origin-none-was-ignored.md)
 - [A node that fills could not reach its origin](origin-was-out-of-reach.md)

@@ -8,7 +8,7 @@
 
 **Fix.** While a standby fetches log that is saved already, the part that it has not replayed may take an eighth of its room, and at least 2 MiB. Log that is not saved yet is never held back, since replay may be waiting for that flush. Nor is any log [during an election](an-election-waited-for-a-standbys-replay.md).
 
-**Not chosen.** Holding the lead to `redo_distance`. Every node keeps the log that one member lacks, so that would only move the need for room from one disk to all. The known issue therefore stays, within this bound.
+That log is now [held to `redo_distance`](a-catch-up-outran-redo-distance.md) too.
 
 **Test.** `test_after_it_missed_more_log_than_its_disk_holds`.
 

@@ -1,4 +1,4 @@
-# Three limits of storage that stay open
+# Two limits of storage that stay open
 
 **A full standby behind much unsaved log.** Another program fills every standby's disk while the primary holds more unsaved log than a quarter of their reserve, and the primary restarts. No standby can
 flush the new timeline's start, so nobody leads until there is room. Writes must wait for that room in any case; what is lost is reading.
@@ -11,6 +11,3 @@ flush the new timeline's start, so nobody leads until there is room. Writes must
 **A standby's memory.** With 64 MiB of cache and 8 MiB of `log_buffer`, a standby that also archived took 306 MiB after a bulk load. All but 25 MiB were mapped buffers: the window for log that comes out of order (64 MiB),
 the cache, and some 30 of 2 to 13 MiB, for read-ahead, replay and the archive's chunks. By the code their number and sizes are fixed, so this is no leak, but no setting counts them. Smaller ones would cost speed, which was not measured.
 Taking them out of `cache_size` would cost the default cache two fifths, and cannot work for a small one. Not changed.
-
-**A returning node and `redo_distance`.** Replay stays within that distance of the redo pointer, but the log arrives faster. Holding the stream back to replay's pace would shorten no recovery, since a node
-that crashes must fetch and replay the same log either way. It would leave saved writes on fewer disks for longer, and make commits wait for replay when the node is the last standby. Not changed.

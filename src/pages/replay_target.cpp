@@ -5,6 +5,7 @@
 namespace tideline {
 
 Watermark& ReplayTarget::replayed() const { return parts_.position.replayed; }
+Lsn ReplayTarget::redo() const { return parts_.checkpointer.redo().get(); }
 bool ReplayTarget::consistent() const { return parts_.position.consistent(); }
 std::optional<Error> ReplayTarget::damage() const { return parts_.loader.damage(); }
 

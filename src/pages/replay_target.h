@@ -11,6 +11,8 @@ class ReplayTarget {
 
   // The pages show all log before this.
   [[nodiscard]] Watermark& replayed() const;
+  // Where replay would begin after a crash.
+  [[nodiscard]] Lsn redo() const;
   // Whether replay has passed every page that was on disk when the cache opened.
   [[nodiscard]] bool consistent() const;
   [[nodiscard]] std::optional<Error> damage() const;

@@ -3,6 +3,9 @@
 import time
 
 import psycopg
+from harness import STEADY, eventually, position
+
+MIB = 1 << 20
 
 
 def test_a_long_absence_is_made_up_by_copying_changed_pages(new_shard):
@@ -26,3 +29,26 @@ def test_a_long_absence_is_made_up_by_copying_changed_pages(new_shard):
     contents = "SELECT * FROM receipts ORDER BY id"
     assert shard.sql(contents, node="n3") == shard.sql(contents)
     shard.run("compare")
+
+
+def test_a_returning_node_stays_within_redo_distance(new_shard):
+    shard = new_shard().up(settings=[STEADY, "redo_distance=4MiB"])
+    rows = "INSERT INTO notes SELECT repeat(md5(n::text), 200) FROM generate_series(1, %s) n"
+    shard.sql("CREATE TABLE notes (note text)")
+    shard.sql(rows, [6000])  # More than it will miss, so that it replays and copies no pages.
+    shard.await_replay()
+    shard.run("cluster", "stop", "n3")
+    shard.sql(rows, [4000])
+    goal, distances = position(shard.status()["saved_lsn"]), [0]
+    shard.run("cluster", "start", "n3")
+
+    def caught_up():
+        node = shard.node("n3")
+        flushed, replayed, redo = (
+            position(node.get(f"{name}_lsn") or "0/0") for name in ("flushed", "replayed", "redo")
+        )
+        distances.append(flushed - redo)
+        return replayed >= goal
+
+    eventually("it has caught up", caught_up)
+    assert max(distances) <= 2 * 4 * MIB

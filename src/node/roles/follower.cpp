@@ -483,6 +483,8 @@ class Follower {
   }
 
   // Replay needs room for new pages before any log can go. So missed log must not take the disk ahead of it.
+  // Nor may it leave a crash more than `redo_distance` to replay. Once the node serves, flow control sees to
+  // that.
   Lsn disk_limit(Lsn redo, Lsn timeline_start) const {
     const Lsn saved = heard_saved_;
     if (storage_.log().end() >= saved) return Lsn::max();  // Replay may be waiting for this flush.
@@ -490,7 +492,10 @@ class Follower {
     const auto instance = service_.replaying.borrow();
     const Lsn replayed = instance ? instance->replayer().replayed().get() : redo;
     const std::uint64_t room = storage_.log().disk_room().for_writes.bytes_since(replayed);
-    return replayed + std::max(room / kRoomForEachUnreplayedByte, kLeastUnreplayedBytes);
+    if (instance) redo = ReplayTarget(instance->cache()).redo();
+    const Lsn recoverable = serving_ ? Lsn::max() : redo + config_.redo_distance;
+    return std::max(std::min(replayed + room / kRoomForEachUnreplayedByte, recoverable),
+                    replayed + kLeastUnreplayedBytes);
   }
 
   // On the receiver's threads.
