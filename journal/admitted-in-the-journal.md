@@ -23,8 +23,8 @@ Its loosened checks are in [an entry of their own](loosened-checks.md).
 | A script with an old second repository failed once | Unexplained. It may have been [this](bugs/stale-second-passed-on-standbys.md) |
 | Three failed rejoins; nodes that did not catch up; a failed fill | Unexplained: their logs are gone |
 | `settings reset` waits after a restart | Real: with `archive_interval=60s` it still waited after 25 s. It watches for a rival primary, and [the manual](../docs/configuration.md#the-shards-settings) now states that cost |
-| No tally file on a full disk | Open, by reading; no test. It is [the cost of a fix](bugs/a-full-disk-forgot-the-count.md), and has a row in the known issues |
-| Garbage in kept files on a disk with no free byte | Open, by reading; no test. It shares that row |
+| No tally file on a full disk | [Open](bugs/no-free-byte-frees-no-room.md): `test_open_full_disks.py` |
+| Garbage in kept files on a disk with no free byte | The same |
 | Index entries take untraced memory | Not a bug: the 60 MiB are within [the stated sum](../docs/memory.md). Not traced or run again |
 | A fill takes memory for each value | [Another cause is fixed](bugs/runs-were-read-all-at-once.md). This one is not settled: 16 bytes a value show only near 2 TB, which is not at hand |
 | The memory rig's peak rose | [Traced to runs](archive-beside-runs.md). The rest is open (no test) |
