@@ -31,27 +31,33 @@ Bytes name_key(Oid schema, const std::string& name) {
   return key_of(ObjectKind::kName, schema == kPublicSchemaOid ? name : name + '\0' + Bytes(bytes_of(schema)));
 }
 
-std::shared_ptr<const UserType> load_type(const Catalog& catalog, ByteView record, IfUnbound if_unbound) {
-  auto type = std::make_shared<UserType>();
-  decode_record(record, *type);
-  type->record = record;
-  for (std::size_t i = 0; i < type->labels.size(); ++i) type->label_places[type->labels[i].text] = i;
-  if (!type->is_domain()) return type;
-  Table holder = table_of_value(type->base);
-  holder.columns[0].default_value = std::move(type->default_value);
-  holder.checks = std::move(type->checks);
-  bind_expressions(holder, catalog, if_unbound);
-  type->default_value = std::move(holder.columns[0].default_value);
-  type->checks = std::move(holder.checks);
-  return type;
+using UnboundDomains = std::vector<std::pair<std::shared_ptr<UserType>, IfUnbound>>;
+
+// Once all types are there, since a check or a default may use any composite type.
+void bind_domains(const UnboundDomains& domains, const Catalog& catalog) {
+  for (const auto& [type, if_unbound] : domains) {
+    Table holder = table_of_value(type->base);
+    holder.columns[0].default_value = std::move(type->default_value);
+    holder.checks = std::move(type->checks);
+    bind_expressions(holder, catalog, if_unbound);
+    type->default_value = std::move(holder.columns[0].default_value);
+    type->checks = std::move(holder.checks);
+  }
 }
 
-void add_type(Catalog& catalog, const Catalog* previous, Oid oid, ByteView record, IfUnbound if_unbound) {
+// Gives a domain that is yet to be bound, or else null.
+std::shared_ptr<UserType> add_type(Catalog& catalog, const Catalog* previous, Oid oid, ByteView record) {
   const UserType* before = previous != nullptr ? find_user_type(*previous, oid) : nullptr;
-  const auto& type = catalog.types[oid] = before != nullptr && before->record == record
-                                              ? previous->types.at(oid)
-                                              : load_type(catalog, record, if_unbound);
+  std::shared_ptr<UserType> loaded;
+  if (before == nullptr || before->record != record) {
+    loaded = std::make_shared<UserType>();
+    decode_record(record, *loaded);
+    loaded->record = record;
+    for (std::size_t i = 0; i < loaded->labels.size(); ++i) loaded->label_places[loaded->labels[i].text] = i;
+  }
+  const auto& type = catalog.types[oid] = loaded ? loaded : previous->types.at(oid);
   catalog.schema_and_type_names[{type->schema, type->name}] = oid;
+  return type->is_domain() ? loaded : nullptr;
 }
 
 void add_routine(Catalog& catalog, const Catalog* previous, Oid oid, ByteView record) {
@@ -124,10 +130,12 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
   auto catalog = std::make_shared<Catalog>();
   catalog->version = snapshot.catalog_version();
   std::vector<std::pair<std::shared_ptr<Table>, IfUnbound>> unbound;
+  UnboundDomains domains;
   const Bytes names = key_of(ObjectKind::kName);
   txn::Cursor cursor = transaction.scan(snapshot, kObjectTree, {.until = names});
   while (const txn::Row* row = must(cursor.next())) {
     const auto kind = static_cast<ObjectKind>(row->key[0]);
+    if (kind > ObjectKind::kType) bind_domains(std::exchange(domains, {}), *catalog);  // Tables need them.
     // A definition that cannot be loaded must not be committed (S8).
     const IfUnbound if_unbound = transaction.wrote(row->header) ? IfUnbound::kThrow : IfUnbound::kKeep;
     if (kind == ObjectKind::kShard) {
@@ -140,7 +148,8 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
     } else if (kind == ObjectKind::kRoutine) {
       add_routine(*catalog, previous, load<Oid>(&row->key[1]), row->value);
     } else if (kind == ObjectKind::kType) {
-      add_type(*catalog, previous, load<Oid>(&row->key[1]), row->value, if_unbound);
+      if (auto domain = add_type(*catalog, previous, load<Oid>(&row->key[1]), row->value))
+        domains.emplace_back(std::move(domain), if_unbound);
     } else if (kind == ObjectKind::kSchema) {
       auto schema = std::make_shared<Schema>();
       decode_record(row->value, *schema);
@@ -182,6 +191,7 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
       add_table(*catalog, table, row->value);
     }
   }
+  bind_domains(domains, *catalog);
   const Bytes grantees = key_of(ObjectKind::kTemporaryGrantee);
   txn::Cursor exceptions = transaction.scan(snapshot, kObjectTree, {.from = grantees});
   while (const txn::Row* row = must(exceptions.next()))
