@@ -10,4 +10,6 @@
 
 **Cost.** The record holds two expressions twice.
 
+**Open.** While 0.5.0 leads, it refuses writes to such a table. `test_the_last_release_writes_a_table_with_a_corrected_index` is expected to fail.
+
 **Rejected.** A digest of the functions in the index's mark: it would notice a replacement afterwards, but a dropped function would leave the table unwritable. An unparsable check in place of the part: 0.5.0 could then not drop the index.

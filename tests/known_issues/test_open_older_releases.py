@@ -92,6 +92,20 @@ def test_0_4_0_writes_a_table_that_was_altered_during_the_upgrade(new_shard):
         assert "E" not in replies
 
 
+@known_issue("0.5.0 is kept from an index that it may compute otherwise, and so from writing its table")
+def test_the_last_release_writes_a_table_with_a_corrected_index(new_shard):
+    shard = old_shard(new_shard, "0.5.0")
+    upgrade(shard)
+    shard.sql("CREATE TABLE payments (ref text); CREATE INDEX ON payments (substring(ref FROM '[0-9]{06}'))")
+    with running_release("0.5.0"):
+        upgrade(shard)
+        with Wire(shard.conninfo()) as session:
+            replies = dict(session.ask(query("INSERT INTO payments VALUES ('123456')")))
+    assert replies.get("E") in (None, "0A000")
+    with shows_the_bug():
+        assert "E" not in replies
+
+
 @known_issue("before the upgrade from 0.4.0 is finished, an older release's expiry removes a kept backup")
 @pytest.mark.parametrize("release", ["0.2.1", "0.4.0"])
 def test_an_older_expiry_spares_a_kept_backup(new_shard, release):
