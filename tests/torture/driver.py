@@ -240,7 +240,7 @@ class Driver:
         began = time.monotonic()
         while time.monotonic() < began + self.shard.patience:
             self.revive()
-            sample = self.observer.until(is_whole, 1.5)
+            sample = self.observer.until(is_whole, 1.5, at_least_one=True)
             if sample and self.write(self.prepare_write(sample["primary"]), bulk=False).result():
                 self.machines.recorder.add("recovery", began=began)
                 return

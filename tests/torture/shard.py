@@ -100,6 +100,7 @@ class Observer(threading.Thread):
         super().__init__(daemon=True)
         self.shard, self.stopping = shard, threading.Event()
         self.samples: list[Event] = []
+        self.last_look = 0.0  # When the last `status` that has ended began.
         self.start()
 
     def run(self) -> None:
@@ -111,17 +112,22 @@ class Observer(threading.Thread):
                 facts["second_lsn"] = (status.get("second_repo") or {}).get("archived_lsn")
                 facts["nodes"] = {node["name"]: node_facts(node) for node in status["nodes"]}
                 self.samples.append(self.shard.recorder.add("status", began=began, **facts))
+            self.last_look = began
 
-    def until(self, holds: Callable[[Event], Any], seconds: float) -> Event | None:
-        """The first status from now on of which it holds."""
+    def until(
+        self, holds: Callable[[Event], Any], seconds: float, at_least_one: bool = False
+    ) -> Event | None:
+        """The first status from now on of which it holds. On a slow machine, one may outlast `seconds`."""
         asked = time.monotonic()
-        while time.monotonic() < asked + seconds:
+        while True:
+            is_last = time.monotonic() >= asked + seconds and (not at_least_one or self.last_look > asked)
             if not self.is_alive():
                 raise RuntimeError("the observer failed, so the record is not whole")
             if self.samples and (sample := self.samples[-1])["began"] > asked and holds(sample):
                 return sample
+            if is_last:
+                return None
             time.sleep(0.02)
-        return None
 
 
 def node_facts(node: Event) -> Event:
