@@ -42,6 +42,18 @@ TEST_F(ForeignKeyTest, ASecondUpdateOfAChildHoldsItsParent) {
   }
 }
 
+TEST_F(ForeignKeyTest, ACascadeFailsAtANewerChildAfterItsTrigger) {
+  given(R"(CREATE TABLE holds (account int REFERENCES accounts ON DELETE CASCADE); CREATE SEQUENCE calls;
+           CREATE FUNCTION count_call() RETURNS trigger LANGUAGE plpgsql
+             AS $$BEGIN PERFORM nextval('calls'); RETURN OLD; END$$;
+           CREATE TRIGGER counted BEFORE DELETE ON holds FOR EACH ROW EXECUTE FUNCTION count_call())");
+  given("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE holds");
+  ASSERT_EQ(first("INSERT INTO holds VALUES (1)"), "INSERT 0 1");
+  expect({{"DELETE FROM accounts WHERE id = 1", "40001"},
+          {"ROLLBACK; SELECT nextval('calls')", "2"},
+          {"SELECT count(*) FROM holds JOIN accounts ON id = account", "1"}});
+}
+
 TEST_F(ForeignKeyTest, AnErasureWaitsForEverySharerAndLetsThemWrite) {
   ASSERT_EQ(first("BEGIN; INSERT INTO entries VALUES (1, 1)"), "INSERT 0 1");
   ASSERT_EQ(second("BEGIN; INSERT INTO entries VALUES (2, 1); UPDATE accounts SET balance = 1"), "UPDATE 2");

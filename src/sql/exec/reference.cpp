@@ -24,6 +24,10 @@ ExprPtr conversion(Runtime& runtime, std::size_t position, Type from, Type to, C
       .coerce(make_column(from, static_cast<std::uint32_t>(position)), to, coercion);
 }
 
+SqlError newer_child() {
+  return {sqlstate::kSerializationFailure, "could not serialize access due to concurrent update"};
+}
+
 bool breaks_match_full(const ForeignKey& key, std::span<const Value> values) {
   return key.match_full && !std::ranges::all_of(values, &Value::is_null);
 }
@@ -298,14 +302,11 @@ TargetWriters& Reference::writers_for(std::optional<TargetWriters>& writers, Tri
   return *writers;
 }
 
-void Reference::require_seen_by_transaction(const txn::Row& row) {
+bool Reference::is_seen_by_transaction(const txn::Row& row) {
   runtime_.require_rows_of_snapshot(child_);
   const txn::Snapshot own = must(transaction_.snapshot());
-  if (must(transaction_.get(own, child_.tree, row.key, entry_, txn::Fetch::kKeys)) &&
-      must(transaction_.lock(own, child_.tree, entry_)) == txn::Outcome::kDone) {
-    return;
-  }
-  throw SqlError(sqlstate::kSerializationFailure, "could not serialize access due to concurrent update");
+  return must(transaction_.get(own, child_.tree, row.key, entry_, txn::Fetch::kKeys)) &&
+         must(transaction_.lock(own, child_.tree, entry_)) == txn::Outcome::kDone;
 }
 
 bool Reference::change_children(const QueuedEvent& event, KeyAction action, Values before, Values after,
@@ -331,15 +332,18 @@ bool Reference::change_children(const QueuedEvent& event, KeyAction action, Valu
   bool all_changed = true;
   writers.begin_statement();
   for_each_child(before, execution_.snapshot, [&](txn::Row& row) {
-    if (runtime_.mode.repeatable()) require_seen_by_transaction(row);
+    const bool is_too_new = runtime_.mode.repeatable() && !is_seen_by_transaction(row);
     writers.turn_to(child_.oid);
     TableWriter& writer = writers.current().writer;
+    // As in PostgreSQL, its BEFORE triggers run first.
+    if (is_too_new && !writer.fires_before_row(operation)) throw newer_child();
     txn::Outcome outcome{};
     do {
       whole_child_.decode(row, row_.data(), arena_);
       outcome = operation == Trigger::kDelete ? writer.erase(row, row_.data())
                                               : update_child(row, writer, action, columns, after);
     } while (outcome == txn::Outcome::kChanged && child_matches(row));
+    if (is_too_new) throw newer_child();
     if (outcome == txn::Outcome::kOwnWrite) throw overtaken();
     if (writers.current().writer.fires_before_row(Trigger::kInsert))
       all_changed = false;  // It may have moved.

@@ -66,7 +66,7 @@ class Reference {
                             std::span<const std::uint16_t> columns, Values of_parent);
   TargetWriters& writers_for(std::optional<TargetWriters>& writers, Trigger::Flags operation,
                              std::span<const std::uint16_t> assigned);
-  void require_seen_by_transaction(const txn::Row& row);
+  [[nodiscard]] bool is_seen_by_transaction(const txn::Row& row);
 
   [[nodiscard]] std::string describe(const Table& table, std::span<const std::uint16_t> columns,
                                      Values values) const;
