@@ -53,23 +53,25 @@ def test_a_forced_failover_needs_the_archive_and_a_word_on_each_member(shard):
     assert shard.sql(PAID) == [(1, 5)]
 
 
-def put_back_a_folder_that_lacks_an_archived_payment(lone_node):
-    """Gives the chunks that hold what it lacks."""
+def put_back_a_folder_that_lacks_two_archived_payments(lone_node):
+    """Gives the chunks of the first."""
     lone_node.sql(Payments.TABLE)
     lone_node.await_archive()
     lone_node.snapshot("n1", "older")
     earlier = set(lone_node.dir.glob("repo/log/*/*/*"))
-    for number in (1, 2):
-        lone_node.sql(f"INSERT INTO payments VALUES ({number}, 5)")
-        lone_node.await_archive()
+    lone_node.sql("INSERT INTO payments VALUES (1, 5)")
+    lone_node.await_archive()
+    chunks = set(lone_node.dir.glob("repo/log/*/*/*")) - earlier
+    lone_node.sql("INSERT INTO payments VALUES (2, 5)")
+    lone_node.await_archive()
     lone_node.run("cluster", "stop", "n1")
     shutil.rmtree(lone_node.dir / "n1")
     (lone_node.dir / "older").rename(lone_node.dir / "n1")
-    return sorted(set(lone_node.dir.glob("repo/log/*/*/*")) - earlier)
+    return chunks
 
 
 def test_the_election_after_a_forced_failover_that_crashed_takes_the_archive(lone_node):
-    put_back_a_folder_that_lacks_an_archived_payment(lone_node)
+    put_back_a_folder_that_lacks_two_archived_payments(lone_node)
     lone_node.run("cluster", "start", "n1", env={"TIDELINE_FAULTS": "election.claimed=crash"})
     lone_node.await_state("n1", "catching_up")
     lone_node.run("failover", "--accept-data-loss", check=False)
@@ -80,8 +82,9 @@ def test_the_election_after_a_forced_failover_that_crashed_takes_the_archive(lon
 
 @pytest.mark.parametrize("returns", [True, False])
 def test_a_forced_failover_that_could_not_read_the_archive_does_not_give_it_up(lone_node, folder, returns):
-    chunk = put_back_a_folder_that_lacks_an_archived_payment(lone_node)[0]
-    chunk.rename(folder / "chunk")
+    chunks = put_back_a_folder_that_lacks_two_archived_payments(lone_node)
+    for chunk in chunks:
+        chunk.rename(folder / chunk.name)
     start(lone_node, "n1")
     refusal = lone_node.refusal("failover", "--accept-data-loss")
     log = lone_node.dir / "n1.log"
@@ -93,7 +96,8 @@ def test_a_forced_failover_that_could_not_read_the_archive_does_not_give_it_up(l
     assert not lone_node.status()["primary"]
     assert "--without-repository" in refusal
     if returns:
-        (folder / "chunk").rename(chunk)
+        for chunk in chunks:
+            (folder / chunk.name).rename(chunk)
     else:
         lone_node.run("failover", "--accept-data-loss", "--without-repository")
     assert sorted(lone_node.sql(PAID, node=lone_node.primary())) == ([(1, 5), (2, 5)] if returns else [])

@@ -53,6 +53,8 @@ def test_a_forced_failover_of_a_copy_claims_nothing(lone_node, new_shard, run_di
     shard = lone_node
     shard.sql(Payments.TABLE)
     shard.await_archive()
+    tally, counts = shard.dir / "n1/repository-tally", set()
+    eventually("it has stored a count", lambda: counts.add(tally.read_bytes()) or len(counts) > 1)
     shard.snapshot("n1", "copy")
     shard.sql("INSERT INTO payments VALUES (1, 1)")
     own = shard.json("backup", "create")

@@ -234,7 +234,14 @@ Result<> force_failover(Standing& standing, Links& links, const std::optional<Lo
                 plan.log_end, fmt::join(plan.silent, " and "));
   }
   if (plan.may_lose || gives_up_witnesses) TRY(account_for_members(plan.unheard, *accepted));
-  return take_over(standing, links, Mandate::kAcceptDataLoss, *accepted);
+  // Elections that need the archive keep beginning by themselves, and one may overtake the order.
+  constexpr int kAttempts = 5;
+  for (int attempt = 1;; ++attempt) {
+    const Result<> taken = take_over(standing, links, Mandate::kAcceptDataLoss, *accepted);
+    if (taken || taken.error().code != ErrorCode::kConflict || attempt == kAttempts ||
+        !(accepted->repository || accepted->second_repository) || !links.records.known()->awaits_archive)
+      return taken;
+  }
 }
 
 }  // namespace tideline
