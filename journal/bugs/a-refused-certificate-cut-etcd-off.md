@@ -14,3 +14,5 @@ The shard's own etcd had the same fault, since it reads its certificate at each 
 **Test.** `tests/cluster/test_changing_credentials.py`.
 
 **Cost.** A second copy of the node's key lies beside its data folder. A process that starts anew still takes the files as they are.
+
+**Later.** The outside check of the operator's tools showed that a member of etcd which 0.5.0 had started keeps the old behaviour. The steps of the upgrade never restarted it, and now they do.

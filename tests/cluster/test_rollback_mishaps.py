@@ -77,11 +77,11 @@ def test_a_leader_that_is_removed_meanwhile_decides_nothing(steady_shard):
     assert shard.sql(PAID) == ([(1,), (2,)] if rolled_back else [(2,)])
 
 
-def route_etcd(shard, links, node):
+def route_etcd(shard, links, node, *flags):
     [endpoint] = tomllib.loads((shard.dir / "shard.toml").read_text())["etcd_endpoints"]
     relay = links.route(node, "etcd", ("127.0.0.1", int(endpoint.rpartition(":")[2])))
     shard.run("cluster", "stop", node)
-    shard.run("cluster", "start", node, "--set", f"etcd_endpoints=https://{relay}")
+    shard.run("cluster", "start", node, "--set", f"etcd_endpoints=https://{relay}", *flags)
     shard.await_state(node, "standby")
 
 
@@ -152,6 +152,21 @@ def test_a_rollback_refuses_while_a_standby_is_cut_off(steady_shard):
     done = shard.heard(*ROLL_BACK)
     assert done.returncode == 0, done.stderr
     assert shard.sql(PAID) == [(1,)]
+
+
+def test_a_standby_that_can_call_nobody_stops_serving(steady_shard):
+    shard, links = steady_shard, Links()
+    make_a_mistake(shard)
+    peers = {name: shard.node(name)["peer_address"].split(":") for name in ("n1", "n3")}
+    routes = [f"{name}={links.route('n2', name, (host, int(port)))}" for name, (host, port) in peers.items()]
+    route_etcd(shard, links, "n2", "--set", f"peer_routes={','.join(routes)}")
+    links.cut([("n2", callee) for callee in ("n1", "n3", "etcd")], loudly=True)
+    done = shard.heard(*ROLL_BACK)
+    assert done.returncode == 0, done.stderr
+    eventually("n2 stops serving", lambda: shard.node("n2")["state"] != "standby")
+    links.heal(deliver_late=False)
+    shard.await_state("n2", "standby")
+    assert shard.sql(PAID, node="n2") == [(1,)]
 
 
 def test_status_gives_no_position_of_the_abandoned_history(steady_shard):

@@ -15,6 +15,7 @@ from harness import Payments, eventually
 from known_issues import known_issue, shows_the_bug
 from unarchived_writes import crash
 
+from tests.cluster.test_members_left_behind import behind_the_standbys_backs, remove_the_standbys
 from tests.cluster.test_older_etcd import freeze, leader_or_reason
 
 
@@ -90,6 +91,25 @@ def test_the_original_elects_after_a_copy_has_changed_its_members(new_shard, run
     )
     with shows_the_bug():
         assert original.status()["primary"]
+
+
+@known_issue("a loss that was accepted on an old record leaves the repository's later notices standing")
+def test_a_shard_restarts_after_a_loss_was_accepted_on_an_old_record(new_shard):
+    shard = new_shard().up(settings=["failover_timeout=4s"])
+    remote = harness.Shard("--config", shard.dir / "n1.toml")
+    with behind_the_standbys_backs(shard):
+        remove_the_standbys(remote)
+        (shard.dir / "repo").rename(shard.dir / "unmounted")
+    shard.run("failover", "--accept-data-loss", "--without-repository")
+    primary = shard.primary()
+    (shard.dir / "unmounted").rename(shard.dir / "repo")
+    crash(shard, primary)
+    shard.run("cluster", "stop", "etcd")
+    for name in ("etcd", primary):
+        shard.run("cluster", "start", name, check=False)
+    leader = leader_or_reason(shard, primary, "newer shard record")
+    with shows_the_bug():
+        assert leader
 
 
 @contextlib.contextmanager

@@ -28,6 +28,7 @@ enum class Request : MessageType {
   kRoomToGoBack = 24,     // A rollback's fork; gives nothing if the disk has room to follow it.
   kKeptRecords = 25,      // See answer_about_kept().
   kPassLostNumbers = 26,  // See roles/lost_numbers.h; gives nothing.
+  kRollbackFence = 27,    // As kFence, for the timeline of a rollback that is recorded.
   kTally = 30,            // Gives repo::Tally::known(), whether it may make a repository, and Home::state().
   kSettings = 31,         // See SettingsKeeper::answer().
   kOrigin = 40,           // Gives an Origin; see roles/shared_origin.h.

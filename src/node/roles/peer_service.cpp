@@ -50,8 +50,11 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
     case Request::kProbe:
       if (!message.payload.empty()) standing.led_under(Decoder(message.payload).get<std::uint64_t>());
       return encode(standing.report());
-    case Request::kFence: {
+    case Request::kFence:
+    case Request::kRollbackFence: {
       const Fence fence = TRY(decode_fence(message.payload));
+      if (static_cast<Request>(message.type) == Request::kRollbackFence)
+        standing.hear_of_rollback(fence.timeline.number);
       standing.promise(fence.timeline, fence.claimant);
       TRY(fault_point("fence.promised"));
       return encode(standing.report());

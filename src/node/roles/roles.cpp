@@ -26,7 +26,8 @@ namespace {
 constexpr Duration kRetryAfterError = 500ms;
 
 void close_if_rolled_back(const ShardRecord& record, Standing& standing, Service& service) {
-  if (service.instance() != nullptr && predates_rollback(record, standing.report()))
+  const std::uint64_t rollback = std::max(record.last_rollback(), standing.heard_rollback());
+  if (service.instance() != nullptr && standing.report().history.newest().number < rollback)
     service.close_instance(NodeState::kRewinding, "the shard was rolled back");
 }
 
@@ -189,6 +190,7 @@ Result<> get_ready(Storage& storage, Standing& standing, Links& links, Service& 
     return opened;
   }
   if (!standing.informed()) {
+    close_if_rolled_back(*links.records.known(), standing, service);  // etcd may be out of reach.
     if (const auto read = links.records.refresh(standing.stopping()); !read) {
       standing.set_reason(read.error().message);
       return fail(read.error());

@@ -302,11 +302,11 @@ Result<> finish(const StagedRollback& staged, Storage& storage, Standing& standi
   links.records.write_copy();  // Should etcd be lost now, nothing else shows the rollback.
   // The others would otherwise go on until they next read the record.
   const Task fence = start_task("rollback-fence", [&](const std::stop_token& stop) {
-    (void)links.peers->canvass(record.members,
-                               {.request = Request::kFence,
-                                .payload = encode(Fence{staged.history.newest(), config.name}),
-                                .patience = config.failover_timeout},
-                               stop);
+    const Bytes payload = encode(Fence{staged.history.newest(), config.name});
+    for (const Request request : {Request::kRollbackFence, Request::kFence})  // 0.5.0 knows only the second.
+      (void)links.peers->canvass(
+          record.members, {.request = request, .payload = payload, .patience = config.failover_timeout},
+          stop);
   });
   claim_repository(links, staged.history, standing.stopping());  // Expiry goes by the claimed history.
   TRY(storage.open_log());
