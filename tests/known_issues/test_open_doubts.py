@@ -93,21 +93,29 @@ def test_the_original_elects_after_a_copy_has_changed_its_members(new_shard, run
         assert original.status()["primary"]
 
 
-@known_issue("a loss that was accepted on an old record leaves the repository's later notices standing")
+@known_issue("a repository that was given up on an old record stops elections if it returns")
 def test_a_shard_restarts_after_a_loss_was_accepted_on_an_old_record(new_shard):
     shard = new_shard().up(settings=["failover_timeout=4s"])
     remote = harness.Shard("--config", shard.dir / "n1.toml")
     with behind_the_standbys_backs(shard):
         remove_the_standbys(remote)
+        for _ in range(4):  # More changes of roles than the others will make.
+            shard.run("cluster", "stop", "n1")
+            shard.run("cluster", "start", "n1")
+            remote.primary()
+        shard.run("node", "add", "n4")
+        crash(shard, "n4")
         (shard.dir / "repo").rename(shard.dir / "unmounted")
     shard.run("failover", "--accept-data-loss", "--without-repository")
     primary = shard.primary()
-    (shard.dir / "unmounted").rename(shard.dir / "repo")
+    remote = harness.Shard("--config", shard.dir / f"{primary}.toml")
+    eventually("n1 is removed", lambda: remote.run("node", "remove", "n1", check=False).returncode == 0)
     crash(shard, primary)
+    (shard.dir / "unmounted").rename(shard.dir / "repo")
     shard.run("cluster", "stop", "etcd")
     for name in ("etcd", primary):
         shard.run("cluster", "start", name, check=False)
-    leader = leader_or_reason(shard, primary, "newer shard record")
+    leader = leader_or_reason(shard, primary, "newer shard record", "the archive holds")
     with shows_the_bug():
         assert leader
 
