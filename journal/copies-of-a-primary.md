@@ -15,7 +15,7 @@ No node leads while its log ends before that mark, until `failover --accept-data
 |---|---|---|
 | Where | `/run/tideline` if that is in memory and the user may write there, else `/dev/shm/tideline-UID` | systemd's or a login's variables, which a copy that is started by hand would lack. A file on a disk: a store into it can wait for the disk, and raises `SIGBUS` on a full btrfs |
 | Its name | The shard, the node and its peer port | The folder, as a copy has another. The timeline, as the shard's own etcd may go back with the folder |
-| When it goes | Once a standby saves writes, or an etcd on another machine has the clean stop | With the service: the unit has `RuntimeDirectoryPreserve` |
+| When it goes | Once a standby saves writes, or an etcd on another machine has the clean stop. The later mark on disk [outlives that stop](bugs/a-clean-stop-removed-the-only-witness.md) | With the service: the unit has `RuntimeDirectoryPreserve` |
 | If it cannot be made | The node waits, and says why | Going on without it |
 | A durable mark | | A second sync for each flush, and on the same disk it would be copied with the folder |
 

@@ -228,7 +228,9 @@ def test_a_region_that_returns_stands_down_once_it_meets_the_one_that_took_over(
     await_advice(machines, "went on without n1 and n2")
     assert far.sql(PAID, node=far.primary()) == [(1,)]
     assert machines.status()["primary"] not in ("n1", "n2")
-    assert "newer shard record" in machines.refusal("failover", "--to", "n1", "--accept-data-loss")
+    # It is refused each time. While etcd is slow, the command goes by the record of n3, which has no n1.
+    forced = ("failover", "--to", "n1", "--accept-data-loss")
+    eventually("n1 itself refuses", lambda: "newer shard record" in machines.refusal(*forced))
 
     # Home remembers that through a restart, with the far node out of reach again.
     machines.power_off("n1", "n2", "n3")
