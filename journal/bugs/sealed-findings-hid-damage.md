@@ -10,8 +10,8 @@
 
 **Fix.** A finding is plain only while the last pulse is of 0.5.0 or earlier. Otherwise it is sealed, in a folder where 0.5.0 does not look, since its verification would clear a finding that it cannot parse. A command of 0.5.0 may still run. So a sealed finding gets a pin at position 0, for which that expiry spares everything. 0.6.0 ignores the pin, and removes it with the finding.
 
-**What stays open.** A plain finding still counts. A verification by 0.5.0 writes the same bytes as a forger, and nothing sealed. To ignore it could expire the last sound backup, or restore from an incremental that lacks a change. A forged one only raises an alarm and makes Tideline more careful, and its writer could as well damage the backup.
+**What stays open.** [A plain finding still counts](plain-findings-can-be-forged.md).
 
-**Test.** `test_the_last_release_heeds_damage_found_in_an_encrypted_repository` and `test_a_sealed_finding_stops_the_last_releases_expiry_while_it_stands`. `test_a_finding_that_was_written_without_the_key_does_not_count` is expected to fail.
+**Test.** `test_the_last_release_heeds_damage_found_in_an_encrypted_repository` and `test_a_sealed_finding_stops_the_last_releases_expiry_while_it_stands`.
 
 **Cost.** While a sealed finding stands, the expiry of 0.5.0 removes nothing, and its other commands do not know of the damage.

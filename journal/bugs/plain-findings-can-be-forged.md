@@ -1,0 +1,10 @@
+# A plain finding counts in an encrypted repository, whoever wrote it
+
+**Found by** the work on [sealed findings](sealed-findings-hid-damage.md). It is open.
+
+**How it shows.** Someone without the key stores a finding in the form of 0.5.0. `status` reports a failed verification, restores may pass that backup over, and expiry keeps more.
+
+**Why it stays.** Take two runs. In one, a verification by 0.5.0 fails, as it may on a machine that was never upgraded. In the other, a forger stores the same bytes. That verification leaves nothing sealed, so the repository is the same in both.
+The finding must count in the first, or expiry may take the last sound backup. So it counts in the second. It only makes Tideline more careful, and the next verification of the same thing clears it.
+
+**Test.** `test_a_finding_that_was_written_without_the_key_does_not_count`, which is expected to fail.
