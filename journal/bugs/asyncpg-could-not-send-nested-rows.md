@@ -9,6 +9,8 @@ Rows, keys and the catalog hold the same kind of number as before, so 0.5.0 read
 
 **Test.** `tests/clients/test_binary_rows.py`: the nested row, one oid in all catalogs, and a shard whose lead passes between the releases.
 
+The check of the fix found that the stream of changes still gave the stored number: `test_types_have_the_oids_of_the_catalog`.
+
 **Cost.** A shard can make 940 million objects, where 1,074 million had row types. While a node of 0.5.0 serves, it shows a new type under the other number.
 
 **Rejected.** Lower numbers for all row types: stored keys hold them, and a program that has learnt a type's oid, as psycopg's `register_composite` does, would get plain text after the upgrade.

@@ -83,9 +83,10 @@ void PublishedRelation::introduce(const Outlet& outlet, std::vector<Bytes>& mess
     const sql::Column& column = table_.columns[index];
     const sql::Type type = column.domain != 0 ? sql::TypeId{column.domain} : column.type;
     put_fields(relation, static_cast<std::uint8_t>(std::ranges::binary_search(identity, index)), column.name,
-               type.oid(), type.modifier);
+               sql::shown_oid(type.id), type.modifier);
     if (const auto found = description_.types.find(type.oid()); found != description_.types.end())
-      put_fields(messages.emplace_back(), 'Y', type.oid(), found->second.schema, found->second.name);
+      put_fields(messages.emplace_back(), 'Y', sql::shown_oid(type.id), found->second.schema,
+                 found->second.name);
   }
   messages.push_back(std::move(relation));
 }

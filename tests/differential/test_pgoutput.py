@@ -146,6 +146,19 @@ def test_messages_are_those_of_postgres(lone_node, publisher):
         assert ours == theirs
 
 
+def test_types_have_the_oids_of_the_catalog(lone_node):
+    lone_node.sql("""CREATE TYPE cash AS (units int); CREATE TABLE last (one cash, many cash[], word text);
+        CREATE PUBLICATION everything FOR TABLE last""")
+    lone_node.sql(f"SELECT pg_create_logical_replication_slot('{slot_of('everything', 'off')}', 'pgoutput')")
+    lone_node.sql("INSERT INTO last (word) VALUES ('the end')")
+    messages = decoded(lone_node.conninfo(), "everything", "off")
+    [listed] = lone_node.sql("SELECT oid, typarray FROM pg_type WHERE typname = 'cash'")
+    one, many = (oid.to_bytes(4) for oid in listed)
+    assert [message[1:5] for message in messages if message[:1] == b"Y"] == [one, many]
+    [relation] = [message for message in messages if message[:1] == b"R"]
+    assert b"one\0" + one in relation and b"many\0" + many in relation
+
+
 EMITTED = r"""
 SELECT emit(true, 'alone', 'é'); SELECT emit(false, '', '\x00ff'::bytea, true)
 BEGIN; SELECT emit(true, 'undone', ''), emit(false, 'kept', repeat('large', 9000)); ROLLBACK
