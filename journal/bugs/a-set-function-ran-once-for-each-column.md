@@ -10,3 +10,5 @@ There `(f()).*` does run once for each column if the function returns no set, or
 **Test.** `tests/differential/cases/repeated_set_calls.sql`.
 
 **Cost.** None.
+
+**The fix was not whole.** Its check found that the shared plan of a text with other literals had a parameter for each, and so two calls again. Such a shape is now refused: `ShapeTest.TheSameSetReturningCallRunsOnce`.

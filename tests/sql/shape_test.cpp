@@ -115,6 +115,13 @@ TEST_F(ShapeTest, TheSameVolatileExpressionIsEvaluatedOnce) {
   }
 }
 
+TEST_F(ShapeTest, TheSameSetReturningCallRunsOnce) {
+  given(R"(CREATE FUNCTION draw(int) RETURNS SETOF bigint LANGUAGE sql AS $$SELECT nextval('s1')$$)");
+  for (const int n : {1, 2, 3}) EXPECT_EQ(sql(fmt::format("SELECT draw({0}) - draw({0})", n)), "0") << n;
+  for (const int n : {3, 2, 1})
+    EXPECT_EQ(sql(fmt::format("SELECT draw({}) - draw(1) = 0", n)), n == 1 ? "t" : "f") << n;
+}
+
 TEST_F(ShapeTest, ThePresentIsThatOfEachTransaction) {
   for (const int n : {1, 2, 3})
     EXPECT_EQ(sql(fmt::format("SELECT 'now'::timestamptz = now(), {}", n)), fmt::format("t|{}", n));

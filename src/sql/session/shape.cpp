@@ -49,6 +49,7 @@ class Unfolded {
   void add(const ExprPtr& root) {
     const bool varies = contains(*root, kParameter);
     in_volatile = in_volatile || (varies && root->volatility == Volatility::kVolatile);
+    if (root->kind == kSetCall && root->volatility == Volatility::kVolatile) ++volatile_sets;
     if (varies) walk(root);
   }
 
@@ -56,6 +57,7 @@ class Unfolded {
   bool decides = false;  // One of them would have cut a branch off, or a user's function would run twice.
   bool in_volatile = false;
   bool in_call_on_row = false;
+  int volatile_sets = 0;  // Equal ones would run once.
 
  private:
   static bool is_foldable(const Expr& expr) {
@@ -214,7 +216,9 @@ void Shape::prepare(std::shared_ptr<const Script> script, std::string_view text,
 
   Unfolded unfolded;
   for (const ExprPtr& expr : folded) unfolded.add(expr);
-  if (unfolded.decides || (unfolded.in_volatile && may_match_expressions(text))) return;
+  if (unfolded.decides ||
+      (unfolded.in_volatile && (unfolded.volatile_sets > 1 || may_match_expressions(text))))
+    return;
   std::unique_ptr<Plan> plan = statement->borrow_plan(runtime);
   if (!plan || (unfolded.in_call_on_row && uses_index_with_literal(plan->execution))) return;
   statement->keep_plan(std::move(plan));
