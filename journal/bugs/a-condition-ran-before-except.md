@@ -4,7 +4,7 @@
 
 **Cause.** Every condition was handed to both sides of a set operation, and to the rows of a grouped query. PostgreSQL hands none past `EXCEPT`, and tests a `HAVING` on the keys first.
 
-**Fix.** In those two places only plain comparisons of columns pass. They cannot fail for a row, and judge equal values alike.
+**Fix.** In those two places only plain comparisons of columns pass. They cannot fail for a row, and judge equal values alike. The first version judged a condition before the select list's expressions were put into it, which its check found.
 
 **Test.** `tests/differential/cases/conditions_outside_subqueries.sql`.
 

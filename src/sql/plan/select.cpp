@@ -254,8 +254,9 @@ class SelectPlanner final : public BoundSelect, private SelectClauses {
 
   void add_conditions(const Demand& demand, JoinGroup& from) const {
     for (const ExprPtr& condition : demand.conditions) {
-      if (having_tests_keys() && !only_compares_columns(*condition)) continue;
-      if (ExprPtr moved = over_rows(condition)) from.conditions.push_back(std::move(moved));
+      ExprPtr moved = over_rows(condition);
+      if (moved && (!having_tests_keys() || only_compares_columns(*moved)))
+        from.conditions.push_back(std::move(moved));
     }
   }
 

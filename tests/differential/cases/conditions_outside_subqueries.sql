@@ -12,4 +12,5 @@ SELECT n FROM generate_series(1, 3) n JOIN unmatched ON ref::int = n
 SELECT n FROM generate_series(1, 3) n WHERE EXISTS (SELECT FROM unmatched WHERE ref::int = n)
 SELECT amount FROM (SELECT amount FROM ours GROUP BY amount HAVING amount <> 0) s WHERE 100 / amount > 6
 SELECT ref FROM (SELECT ref FROM ours GROUP BY ref HAVING count(*) > 0 AND ref <> 'n/a') s WHERE ref::int > 1
+SELECT * FROM (SELECT ref::int AS x FROM ours GROUP BY ref HAVING ref <> 'n/a') s WHERE x > 1
 DROP VIEW unmatched; DROP TABLE ours, bank
