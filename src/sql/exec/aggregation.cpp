@@ -35,8 +35,8 @@ class Aggregation final : public Operator {
           expr.distinct || !expr.order.empty() ? std::make_unique<Sorter>(workspace(), overseer()) : nullptr;
       const bool grows = collects(expr, *current_.emplace_back(make_accumulator(expr)));
       hashable_ = hashable_ && !sorter && !grows;
-      aggregates_.push_back(
-          {call.slot, std::move(call.value), width_, expr.args.size(), std::move(sorter), grows});
+      aggregates_.push_back({call.slot, std::move(call.value), width_, expr.args.size(), std::move(sorter),
+                             grows, sources_of(expr)});
       width_ += expr.args.size() + (expr.filter ? 1 : 0);
     }
     rows_.resize(width_ * (grouped_input_ ? 1 : kRowsAhead));
@@ -88,7 +88,20 @@ class Aggregation final : public Operator {
     std::size_t arguments;
     std::unique_ptr<Sorter> sorter;  // For DISTINCT or ORDER BY.
     bool collects;
+    std::vector<std::size_t> sources;
   };
+
+  // For each argument, the one whose value it takes. A key of ORDER BY that repeats one is not evaluated
+  // again.
+  static std::vector<std::size_t> sources_of(const Expr& call) {
+    std::vector<std::size_t> sources;
+    for (std::size_t i = 0; i < call.args.size(); ++i) {
+      const auto is_same = [&](const ExprPtr& other) { return same_expr(*other, *call.args[i]); };
+      const bool is_key = i + call.order.size() >= call.args.size();
+      sources.push_back(is_key ? std::ranges::find_if(call.args, is_same) - call.args.begin() : i);
+    }
+    return sources;
+  }
 
   // A row here is its keys, then what each aggregate takes from it.
   void evaluate_row(Value* row, Bytes& key) {
@@ -102,8 +115,14 @@ class Aggregation final : public Operator {
       const Expr& call = *aggregate.call;
       // As a value, like PostgreSQL: an AND goes on past a NULL.
       const bool counts = !call.filter || slots().evaluate(*call.filter).is_true();
-      for (const ExprPtr& argument : call.args)
-        *row++ = counts ? slots().evaluate(*argument, input_arena_) : Value();
+      for (std::size_t i = 0; i < aggregate.arguments; ++i) {
+        if (const std::size_t source = aggregate.sources[i]; source != i) {
+          row[i] = row[source];
+        } else {
+          row[i] = counts ? slots().evaluate(*call.args[i], input_arena_) : Value();
+        }
+      }
+      row += aggregate.arguments;
       if (call.filter) *row++ = Value::boolean(counts);
     }
   }

@@ -2,6 +2,7 @@
 // the two raise the same errors.
 #include <algorithm>
 
+#include "sql/expr/composites.h"
 #include "sql/expr/function.h"
 
 namespace tideline::sql {
@@ -134,7 +135,17 @@ bool is_cheap(const Expr& node) {
   return result;
 }
 
+// A field of ROW(...) needs no other field, whose effects would otherwise repeat. Null for anything else.
+ExprPtr field_of_made_row(const Expr& node) {
+  if (node.volatility != Volatility::kVolatile || function_name(node) != kSelectField) return nullptr;
+  const Expr& row = *node.args[0];
+  const std::size_t place = 2 * std::size_t{node.index} + 1;
+  const bool is_there = function_name(row) == kMakeRow && place < row.args.size();
+  return is_there && row.args[place]->type.id == node.type.id ? row.args[place] : nullptr;
+}
+
 ExprPtr fold_plain(const ExprPtr& root, const Folding& how) {
+  if (const ExprPtr field = field_of_made_row(*root)) return fold(field, how);
   std::vector<ExprPtr> args = root->args;
   // The inner operand of a subquery belongs to that query's row.
   for (std::size_t i = 0; i < args.size() && (i == 0 || root->kind != kSubquery); ++i)
