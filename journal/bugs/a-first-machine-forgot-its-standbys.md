@@ -14,5 +14,5 @@
 
 **Cost.** A single node lists one more folder at such a start. While the repository is away, its first `node add` and the removal of a last standby take up to ten seconds longer.
 
-**Not fixed.** If the repository is away from the change until the machine goes back, the node still leads alone. Refusing the change would keep a shard from gaining its second copy just when it has no other.
+**Not fixed.** If the repository is away during the change, and gets no later log before the machine goes back, the node still leads alone. Refusing the change would keep a shard from gaining its second copy just when it has no other.
 See [a forgotten change of members](a-forgotten-change-of-members.md).

@@ -97,6 +97,19 @@ def test_the_repository_shows_that_a_single_node_has_grown(new_shard, run_dir):
     assert shard.sql(PAID, node=shard.primary()) == paid
 
 
+def test_a_single_node_takes_no_unread_notices_for_none(new_shard, run_dir):
+    shard, _ = grow_and_put_the_first_machine_back(new_shard, run_dir)
+    notices = shard.dir / "repo/notices"
+    notices.rename(shard.dir / "notices")
+    notices.symlink_to(notices)  # So that only this listing fails.
+    for name in ("etcd", "n1"):
+        shard.run("cluster", "start", name, check=False)
+    assert not leader_or_reason(shard, "n1", "has not gained a member")
+    (shard.dir / "link").symlink_to(shard.dir / "notices")
+    (shard.dir / "link").replace(notices)
+    assert not leader_or_reason(shard, "n1", "newer shard record")
+
+
 def test_a_recovery_does_not_choose_between_two_histories(new_shard, run_dir):
     shard, paid = grow_and_put_the_first_machine_back(new_shard, run_dir)
     shutil.rmtree(shard.dir / "repo/notices", ignore_errors=True)  # As if it had been away then.

@@ -31,6 +31,16 @@ Error unproven(const ShardRecord& record, Reports reports, bool repository_would
               unheard.empty() ? "run `tideline failover --accept-data-loss`" : way_past_doubt(unheard))};
 }
 
+// A single node that may not go on without the archive may not without the notices either.
+bool has_no_other_witness(const Config& config, const ShardRecord& record, Reports reports,
+                          const RanOn& ran_on) {
+  const bool stop_is_witnessed =
+      record.stopped_at && (!config.etcd_peers.contains(config.name) || ran_on.members.contains(config.name));
+  return record.members.size() == 1 && record.timeline != Timeline() &&
+         record.lossy_timeline <= record.timeline.number && !stop_is_witnessed &&
+         std::ranges::any_of(reports, &NodeReport::knows_archive);
+}
+
 // Asks the repository and etcd at once, since either may hang.
 class Witnesses {
  public:
@@ -119,7 +129,16 @@ Result<> rule_out_lone_rival(Standing& standing, Links& links, const ShardRecord
   // only begun.
   const bool needs_proof =
       ran_on.members.empty() && !account_for_members(unheard_members(record, reports), {.members = lost});
-  const std::optional<Notices> notices = witnesses.repositorys_notices(needs_proof ? kNever : glance_ends);
+  const bool needs_repository =
+      links.repo.repository() && has_no_other_witness(links.config, record, reports, ran_on);
+  const std::optional<Notices> notices =
+      witnesses.repositorys_notices(needs_proof || needs_repository ? kNever : glance_ends);
+  if (needs_repository && !notices) {
+    return fail(
+        ErrorCode::kUnavailable,
+        "waiting for the repository, since nothing else shows that the shard has not gained a member; "
+        "if that is lost for good, run `tideline failover --accept-data-loss --without-repository`");
+  }
   if (const std::uint64_t epoch = notices ? epoch_of(newest_of(*notices)) : 0; epoch > record.generation) {
     standing.led_under(epoch);  // So that no election goes by this record again.
     return fail(ErrorCode::kConflict, "the repository knows of a newer shard record than etcd gave");
