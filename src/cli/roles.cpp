@@ -91,8 +91,11 @@ Result<> set_paused(const Flags& flags, bool paused) {
 Result<> recover_etcd(const Flags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
   const Survey all{.nodes = link.roll_call()};
-  // The members are taken from the node that is asked, so it must have the newest copy.
-  const auto node = std::ranges::max_element(all.nodes, {}, &NodeView::remembered_generation);
+  // The members are taken from the node that is asked, so it must have the newest copy. It also makes the
+  // checks, of which an older release has fewer.
+  const auto node = std::ranges::max_element(all.nodes, {}, [](const NodeView& each) {
+    return std::pair(each.remembered_generation(), !is_older(each));
+  });
   if (node == all.nodes.end() || !node->answers()) {
     return fail(ErrorCode::kUnavailable,
                 "no node answers; start the nodes, since the record is rebuilt from them");
