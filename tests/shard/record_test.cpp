@@ -33,6 +33,8 @@ TEST(ShardRecord, SurvivesEncoding) {
   record.abandoning_timeline = 3;
   record.loss_before_abandoning = 2;
   record.closed_at = {{6, 66}, Lsn(100)};
+  record.departed = 1;
+  record.departed_lost = true;
   EXPECT_EQ(must(ShardRecord::decode(record.encode())), record);
 }
 
