@@ -170,3 +170,20 @@ def test_a_row_is_found_among_unlike_keys_unless_they_name_two(lone_node, any_so
     assert_catches_up(lone_node, any_source)
     sql(any_source, updates.format("b"))
     assert "several partitions" in outcome(lone_node, any_source)
+
+
+def test_a_parent_is_truncated_alone_if_its_childs_copy_is_later(lone_node, source):
+    schema = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY REFERENCES t)"
+    subscribe(lone_node, source, schema, "ALL TABLES", "WITH (enabled = false)")
+    sql(source, "INSERT INTO t VALUES (1); INSERT INTO u VALUES (1)")
+    with connect(lone_node.conninfo()) as obstacle:
+        obstacle.execute("LOCK u")
+        lone_node.sql("ALTER SUBSCRIPTION s ENABLE")
+        eventually("the parent is copied", lambda: lone_node.sql("TABLE t"))
+        sql(source, "TRUNCATE t, u; INSERT INTO t VALUES (2); INSERT INTO u VALUES (2)")
+    catch_up(lone_node.conninfo(), source)
+    assert lone_node.sql("TABLE t UNION ALL TABLE u") == [(2,), (2,)]
+
+    lone_node.sql("CREATE TABLE own (id int REFERENCES t)")
+    sql(source, "TRUNCATE t, u")
+    assert "cannot truncate" in outcome(lone_node, source)

@@ -3,6 +3,7 @@
 
 #include "sql/catalog/index_doubt.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/subscriptions.h"
 #include "sql/catalog/successors.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/publications.h"
@@ -18,9 +19,21 @@ void add_with_partitions(SchemaChange& change, Oid table, std::vector<Oid>& empt
   }
 }
 
-bool empties_all_leaves(const Catalog& catalog, const Table& table, const std::vector<Oid>& emptied) {
+bool is_subscribed(const Catalog& catalog, const Table& table) {
+  for (const Table* holder : lineage_of(catalog, table)) {
+    for (const auto& [oid, subscription] : catalog.subscriptions) {
+      if (subscription->tables.contains(holder->oid)) return true;
+    }
+  }
+  return false;
+}
+
+// A publisher names only the partitions. And a subscription leaves out a table whose copy is of a later
+// moment.
+bool publisher_answers_for(const Catalog& catalog, const Table& table, const std::vector<Oid>& emptied) {
   return std::ranges::all_of(tree_of(catalog, table), [&](const Table* each) {
-    return each->is_partitioned() || std::ranges::count(emptied, each->oid) > 0;
+    return each->is_partitioned() || std::ranges::count(emptied, each->oid) > 0 ||
+           is_subscribed(catalog, *each);
   });
 }
 
@@ -31,8 +44,7 @@ void add_children(SchemaChange& change, const Table& table, bool cascade, std::v
   for (const Oid oid : children) {
     if (std::ranges::count(emptied, oid) > 0) continue;
     const Table& child = *change.catalog().find_table(oid);
-    // A publisher names only the partitions.
-    if (change.runtime.is_replica() && !cascade && empties_all_leaves(change.catalog(), child, emptied))
+    if (change.runtime.is_replica() && !cascade && publisher_answers_for(change.catalog(), child, emptied))
       continue;
     if (!cascade) {
       throw SqlError(sqlstate::kFeatureNotSupported,
