@@ -12,4 +12,8 @@
 
 **Cost.** After a recovery, sequences may leap further than they need.
 
-**Also tried.** A lost standby that ran on, cut off from etcd, and was fenced by a switchover. It did not cut its log: it asks etcd first once the new history has an earlier timeline that its record does not know, and before any rewind. By reading, one case is left: the fence of the lossy election itself reaches it late, while it cannot read etcd and needs no rewind.
+**Also tried.** A lost standby that ran on, cut off from etcd, and was fenced by a switchover. It did not cut its log: it asks etcd first once the new history has an earlier timeline that its record does not know, and before any rewind.
+
+**A fourth way.** The fence of the lossy election itself reaches such a standby late, and it needs no rewind. Its record showed no loss, so it cut its log unread.
+Now it asks etcd before it cuts log for a timeline that its record lacks. Without an answer it keeps the numbers as if there had been a loss. That costs up to a quarter of `failover_timeout`, and may skip numbers that nobody was given.
+The test is `test_it_runs_on_without_etcd_and_hears_of_the_election_late`.

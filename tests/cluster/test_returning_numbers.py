@@ -1,12 +1,16 @@
 """A lost node returns at an awkward moment, with numbers that lie beyond the sequences' leap."""
 
 import shutil
+import signal
+import tomllib
 
 import harness
 from harness import eventually, sql
 from test_lost_numbers import DRAW, NEXT, accept_the_loss
 from test_recovery_with_lost_disks import restart_beside_an_empty_etcd
-from unarchived_writes import crash, write_without_n3_and_crash
+from unarchived_writes import TABLE, crash, repository_away, write_without_n3_and_crash
+
+from tests.torture.links import Links
 
 BEYOND_A_LEAP = NEXT + " FROM setval('payments_id_seq', 5000000000)"
 
@@ -72,3 +76,32 @@ def test_it_recovers_etcd_and_only_its_record_shows_the_timeline_that_leapt(stea
         "recover-etcd", "--without", "n2", "--without", "n3", "--without-repository", "--accept-data-loss"
     )
     assert shard.sql(NEXT, node=shard.primary()) > [max(given)]
+
+
+def test_it_runs_on_without_etcd_and_hears_of_the_election_late(steady_shard, spawn):
+    shard, links = steady_shard, Links()
+    [endpoint] = tomllib.loads((shard.dir / "shard.toml").read_text())["etcd_endpoints"]
+    relay = links.route("n2", "etcd", ("127.0.0.1", int(endpoint.rpartition(":")[2])))
+    shard.run("cluster", "stop", "n2")
+    never_answers = {"TIDELINE_FAULTS": "fence.promised=sleep:20000"}
+    shard.run("cluster", "start", "n2", "--set", f"etcd_endpoints=https://{relay}", env=never_answers)
+    shard.await_state("n2", "standby")
+    shard.sql(TABLE)
+    shard.await_replay()
+    crash(shard, "n3")
+    shard.await_sync_set("n2")
+    conninfo = shard.conninfo("n1")
+    with repository_away(shard):
+        given = sql(conninfo, BEYOND_A_LEAP)
+        links.cut([("n2", "etcd")], loudly=True)
+        shard.signal("n2", signal.SIGSTOP)
+        shard.kill("n1")
+    slow_to_fence = {"TIDELINE_FAULTS": "election.claimed=sleep:3000"}
+    shard.run("cluster", "start", "n3", "--set", "failover_timeout=3s", env=slow_to_fence)
+    shard.await_state("n3", "catching_up")
+    spawn("failover", harness.PROGRAM, "failover", "--accept-data-loss", *shard.flags)
+    eventually("n3 has claimed", lambda: '"claimant":"n3"' in (shard.dir / "n3/shard.json").read_text())
+    shard.signal("n2", signal.SIGCONT)
+    eventually("n2 follows", lambda: shard.node("n2").get("following") == "n3")
+    shard.await_state("n2", "standby")
+    assert shard.sql(NEXT, node=shard.primary()) > given

@@ -80,7 +80,7 @@ class Follower {
       TRY(connect());
       if (TRY(share_origin())) continue;
       const RepairPlan plan = TRY(choose());
-      TRY(while_preparing([&] { return keep_lost_numbers(storage_, *links_.records.known(), plan.fork); }));
+      TRY(while_preparing([&] { return keep_lost_numbers(storage_, record_or_worst_case(), plan.fork); }));
       storage_.make_room(
           std::min({plan.fork, primary_.needed_by_others, primary_.archived.value_or(Lsn::max())}));
       if (plan.pages == PagesToCopy::kNone) return while_preparing([this] { return cut(); });
@@ -261,10 +261,23 @@ class Follower {
     return read_record_without_clients();
   }
 
+  bool knows_timeline() const { return links_.records.known()->claimed.number >= turn_.timeline.number; }
+
+  // A timeline that etcd has not told of may have come with a loss of data.
+  ShardRecord record_or_worst_case() const {
+    const bool is_known = knows_timeline();
+    ShardRecord record = *links_.records.known();
+    if (!is_known) record.lossy_timeline = turn_.timeline.number;
+    return record;
+  }
+
   Result<RepairPlan> choose() {
     if (may_have_missed_rollback()) TRY(read_record());
+    if (const NodeReport own = standing_.report();
+        !knows_timeline() && own.history.fork_from(primary_.history) < own.end)
+      (void)links_.records.refresh(TimeLimit(config_.failover_timeout / 4, turn_.stop).token());
     catches_up_first_ = must_catch_up_before_resync();
-    const bool record_is_current = links_.records.known()->claimed.number >= turn_.timeline.number;
+    const bool record_is_current = knows_timeline();
     const RepairPlan plan = plan_repair(facts());
     if (plan.pages != PagesToCopy::kDiverged || record_is_current) return plan;
     TRY(read_record_without_clients());  // Only etcd says whether this timeline came with a loss of data.
