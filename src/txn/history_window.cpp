@@ -198,8 +198,12 @@ Result<> HistoryWindow::follow_predecessor(const Stretch& open) {
       return {};
     }));
   }
-  if (began_at_ + kLeastClockStep < latest && shown_until < latest)
-    TRY(chronicle_.put_unclear(*primary_.space, open, {std::max(began_at_, shown_until), latest}));
+  const Succession::LastWord word = database_.succession.last_word();
+  latest = std::max(latest, word.time);
+  if (began_at_ + kLeastClockStep < latest && shown_until < latest) {
+    const WallTime until = latest + std::chrono::ceil<WallTime::duration>(word.silence);
+    TRY(chronicle_.put_unclear(*primary_.space, open, {std::max(began_at_, shown_until), until}));
+  }
   const UnclearTimes given_up{last_kept + 1us, std::max(began_at_, shown_until)};
   if (open.base > cut || TRY(chronicle_.is_unclear(given_up.from, cut + 1))) return {};
   return chronicle_.put_unclear(*primary_.space, open, given_up);

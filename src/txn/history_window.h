@@ -19,9 +19,16 @@ struct Primary;
 struct Succession {
   using Visit = std::function<Result<>(const Record&)>;
 
+  // What an earlier primary's clock showed when it last said so, and how long it may have run on in silence.
+  struct LastWord {
+    WallTime time;
+    Duration silence{};
+  };
+
   Lsn last_cut;          // Where the log was cut though clients had seen more of it, as by a rollback.
   WallTime shown_until;  // The last primary's clock may have come so far.
   std::function<Result<>(Lsn from, Lsn until, const Visit&)> each_archived;
+  std::function<LastWord()> last_word = [] { return LastWord(); };  // It may wait.
 };
 
 // Before Database::start_writing().

@@ -135,6 +135,24 @@ def test_times_that_a_successors_clock_passes_again_are_refused(new_shard, crash
         shard.kill("n2", "n3")
 
 
+def test_times_that_the_clock_passes_again_after_a_crash_are_refused(new_shard):
+    shard = with_window(new_shard, standbys=0)
+    moment = pay(shard, 1)
+    shard.await_archive()
+    eventually("a pulse", lambda: list(shard.dir.glob("repo/pulses/[!.]*")))
+    shard.kill("n1")
+    with contextlib.closing(Disk(shard.dir / "n1", str(shard.dir / "repo"), SHIM)) as machine:
+        machine["clock_seconds"] = -600
+        shard.run("cluster", "start", "n1", env=machine.environment)
+        shard.primary()
+        pay(shard, 2)
+        machine["clock_seconds"] = 300
+        with pytest.raises(psycopg.errors.InvalidParameterValue, match="twice"):
+            paid_at(shard, moment)
+        assert paid_at(shard, pay(shard, 3)) == [1, 2, 3]
+        shard.run("cluster", "stop", "n1")
+
+
 def test_log_finds_the_commits_of_a_tables_partitions(lone_node):
     lone_node.sql("""CREATE TABLE notes (body text); CREATE SCHEMA old;
         CREATE TABLE payments (id int PRIMARY KEY) PARTITION BY LIST (id);

@@ -10,6 +10,7 @@
 #include "node/parts/backup_reads.h"
 #include "repair/damaged_pages.h"
 #include "replication/page_service.h"
+#include "repo/archive/pulse.h"
 #include "runtime/fault.h"
 #include "tree/space.h"
 #include "txn/history_window.h"
@@ -26,6 +27,21 @@ Result<> each_archived(const changes::OpenArchive& open_archive, const History& 
   if (!open_archive) return fail(ErrorCode::kNotFound, "the shard has no repository");
   const TimeLimit limit(kPatience, {});
   return for_each_record(*open_archive(history, limit.token(), 1), from, until, visit);
+}
+
+// An idle primary logs no time, but its pulses have one.
+txn::Succession::LastWord last_word_before(const std::shared_ptr<repo::Repository>& repository,
+                                           Timeline own) {
+  constexpr Duration kPatience = 1s;  // Reads of the past wait meanwhile.
+  txn::Succession::LastWord word;
+  if (!repository) return word;
+  const TimeLimit limit(kPatience, {});
+  for (const repo::Pulse& pulse :
+       repo::read_pulses(*repository, limit.token()).value_or(std::vector<repo::Pulse>())) {
+    if (pulse.timeline() < own && pulse.admitted && pulse.time > word.time)
+      word = {pulse.time, pulse.silence()};
+  }
+  return word;
 }
 
 }  // namespace
@@ -158,7 +174,10 @@ Result<> Instance::promote(LogSender& sender, const ShardRecord& record, const P
   txn::set_succession(database_,
                       {.last_cut = cut != history.entries().end() ? cut->start : Lsn(),
                        .shown_until = std::max(record.clock_at_stop, predecessor.shows()),
-                       .each_archived = std::bind_front(each_archived, links_.slots.open_archive, history)});
+                       .each_archived = std::bind_front(each_archived, links_.slots.open_archive, history),
+                       .last_word = std::bind_front(
+                           last_word_before, predecessor.shows() == WallTime() ? links_.repository : nullptr,
+                           history.newest())});
   TRY(database_.start_writing());
   TRY(fault_point("promotion.before_bootstrap"));
   TRY(open_sql());

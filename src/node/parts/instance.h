@@ -25,6 +25,7 @@ namespace tideline {
 struct InstanceLinks {
   std::function<Result<>(bool known_gone)> shut_out_last_release;
   changes::SlotLinks slots;
+  std::shared_ptr<repo::Repository> repository;  // May be null.
   // Whether a damaged page will be mended once replay has ended.
   std::function<bool()> mends_after_replay = [] { return false; };
   bool read_only = false;  // See Origin.

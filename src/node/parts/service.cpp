@@ -51,6 +51,7 @@ InstanceLinks Service::links_for_instance() {
     return answer;
   };
   if (const auto repository = links_.repo.repository()) {
+    links.repository = repository;
     links.slots.open_archive = [repository](const History& history, const std::stop_token& stop,
                                             std::size_t chunks_ahead) {
       return repo::read_archive(repository, history, stop, chunks_ahead);

@@ -1,0 +1,15 @@
+# The past showed later commits after a crash, with a clock that was behind
+
+- **Found by** reading [the fix for steps of the clock](past-missed-a-step-of-the-clock.md). A part is open.
+- **How it showed.** A node crashed, and started with its clock ten minutes behind. A time between its last commit and the crash then showed a later payment.
+- **Cause.** Only the times up to the last commit counted as passed twice. A standby that ran on knows the old primary's clock, but one that restarted does not.
+- **Fix.** Such a node reads the last pulse in the repository, which 0.5.0 writes too. If its clock is behind that pulse or the last commit, times are refused until the pulse would have counted as stopped.
+- **Not chosen.** Logging the time while idle, which would archive for ever. Refusing that margin after every crash, though most clocks are right.
+- **Test.** `test_times_that_the_clock_passes_again_after_a_crash_are_refused`.
+- **Cost.** After such a start, reads of the past wait for the repository, for up to a second. With a clock that is behind, three more intervals of the pulse are refused.
+
+## What is left
+
+Pulses fail while the repository is away. In run A the primary crashes at its last pulse. In run B it idles for ten more minutes first, and the next one's clock is ten minutes behind.
+The successor, which was down meanwhile, finds the same bytes and the same time in both. So it cannot refuse those minutes in B alone. The same holds for the seconds since the last pulse.
+`test_the_past_lacks_later_commits_though_the_clock_goes_back_in_a_crash` is expected to fail.
