@@ -7,4 +7,4 @@
 - **Fix.** Only numbers count that are in step with the sequence and short of its end.
 - **Test.** `test_numbers_that_a_sequence_did_not_give_do_not_move_it`.
 - **What is left.** `tideline.as_of` cannot read a sequence, so salvage does not know whether one began again. Another number that was given by hand still makes it leap.
-  After a `DELETE` it moves no sequence, even one that `ALTER SEQUENCE` has restarted.
+  After a `DELETE` it moves no sequence, but [doubts one that is behind](salvage-ignored-a-sequence-that-was-set-back.md).

@@ -113,6 +113,15 @@ def test_the_cascades_of_a_table_without_a_primary_key_are_followed(new_shard):
 def test_under_a_primary_of_the_last_release_a_written_row_is_doubtful(new_shard, later):
     with running_release("0.5.0"):
         shard = start(new_shard)
-    found = salvage_after(shard, DELETE + later, exit_code=int(bool(later)))
+    found = salvage_after(shard, DELETE + later)
     prefix = "doubtful_" if later else ""
     assert stored(found) == {f"{prefix}accounts": 1, f"{prefix}cards": 1}
+    assert any("came and went" in doubt for doubt in found["doubts"])
+
+    shard.await_archive()
+    mistake = shard.json("log", "--table", "low", "--limit", 1)[0]["lsn"]
+    done = shard.run(
+        "salvage", "accounts", "--before-commit", mistake, "--into", "again", "--json", check=False
+    )
+    assert done.returncode == bool(later)
+    assert [table["rows"] for table in json.loads(done.stdout)["tables"]] == [1, 1]

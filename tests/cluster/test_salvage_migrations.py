@@ -91,6 +91,20 @@ def test_a_sequence_that_began_again_is_moved_past_the_lost_rows(new_shard):
             assert shard.sql("INSERT INTO t DEFAULT VALUES RETURNING id") == [(following,)]
 
 
+def test_a_sequence_that_was_set_back_by_hand_is_a_doubt(new_shard):
+    shard = start(new_shard)
+    shard.sql("CREATE SEQUENCE ids")
+    for kind, sequence in (("serial", "t_id_seq"), ("int DEFAULT nextval('ids')", "ids")):
+        schema = (
+            f"CREATE TABLE t (id {kind} PRIMARY KEY, amount int); INSERT INTO t (amount) VALUES (1), (2), (3)"
+        )
+        assert not salvage_after(shard, schema, "DELETE FROM t")
+        for setting_back in (f"ALTER SEQUENCE {sequence} RESTART", f"SELECT setval('{sequence}', 1)"):
+            doubt = salvage_after(shard, schema, f"DELETE FROM t; {setting_back}")
+            shard.sql(doubt.partition("run:")[2])
+            assert shard.sql("SELECT nextval(%s) > max(id) FROM t", [sequence]) == [(True,)]
+
+
 def test_numbers_that_a_sequence_did_not_give_do_not_move_it(new_shard):
     shard = start(new_shard)
     for option, foreign, following in (

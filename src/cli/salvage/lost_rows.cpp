@@ -152,6 +152,7 @@ class LostRows {
       if (TRY(TableMatch::read(past_, present_, table, search_.same_history)) != place.table)
         return fail(ErrorCode::kConflict, "{} was altered meanwhile; try again", place.table.then.name);
     }
+    if (first.lost.rows + first.back.rows + first.doubtful.rows > 0) TRY(doubt_keys_of_older_release());
     TRY(plan_put_back(present_, places_, found_));
     return std::move(found_);
   }
@@ -214,6 +215,27 @@ class LostRows {
     for (const std::string& member : family) {
       for (const std::string& child : TRY(passing_referrers(past_, present_, member)))
         TRY(note_unfollowed(parent, child));
+    }
+    return {};
+  }
+
+  Result<> doubt_keys_of_older_release() {
+    if (search_.just_before_mistake) return {};
+    const std::optional<TextRow> altered = TRY(altered_by_older_release(past_, present_));
+    if (!altered) {
+      found_.doubts.insert(
+          "A primary of 0.5.0 does not show whether a foreign key came and went, so any table may have lost "
+          "rows or links too. Use --before-commit.");
+    }
+    for (const std::string& oid : altered.value_or(TextRow())) {
+      const auto place = places_.find(oid);
+      if (place != places_.end() && place->second.searched && place->second.table.files_gone() > 0 &&
+          search_.condition.empty())
+        continue;  // All its rows were searched, as after a TRUNCATE.
+      found_.doubts.insert(
+          TRY(TableShape::read(past_, oid)).name +
+          " was altered under 0.5.0, so it may have lost rows or links too, by a foreign key "
+          "that came and went. Use --before-commit.");
     }
     return {};
   }

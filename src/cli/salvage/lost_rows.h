@@ -13,7 +13,8 @@ struct LossSearch {
   std::string schema;     // To create.
   // By the present's node, where no row deleted since has then left without trace.
   bool past_is_held = false;
-  bool same_history = true;  // Else the past may be one that a rollback gave up.
+  bool same_history = true;          // Else the past may be one that a rollback gave up.
+  bool just_before_mistake = false;  // So the past has the foreign keys that the mistake followed.
 };
 
 struct SalvagedTable {

@@ -129,10 +129,10 @@ class PutBack {
   }
 
   // RESTART IDENTITY, or making the table again, has its sequences give the lost rows' numbers anew.
+  // Otherwise nothing shows whether a sequence was set back, or those numbers were given by hand.
   Result<std::string> sequences_moved_past(const FoundRows& found) {
     const TableMatch& table = found.table;
     std::string statements;
-    if (table.files_gone() == 0) return statements;
     for (const auto& [old_name, name] : table.names) {
       const TableShape::Column& column = *table.target().find(&TableShape::Column::name, name);
       if (column.step.empty() || !column.is_integer() || table.converted.contains(old_name)) continue;
@@ -143,10 +143,19 @@ class PutBack {
                       may_be_drawn(column, old_name), last, counts_down ? "<=" : ">=", column.sequence);
       const std::string unless_given =
           fmt::format(" AND {} NOT IN (SELECT last_value FROM {} WHERE is_called)", last, column.sequence);
-      if (table.now && TRY(present_.run(fmt::format("SELECT 1 FROM {}{}", if_ahead, unless_given))).empty())
+      const bool is_left =
+          table.now || (!column.owns_sequence && TRY(understands(present_, "TABLE " + column.sequence)));
+      if (is_left && TRY(present_.run(fmt::format("SELECT 1 FROM {}{}", if_ahead, unless_given))).empty())
         continue;
-      statements +=
+      const std::string statement =
           fmt::format(" SELECT setval({}, {}) FROM {};", sql_literal(column.sequence), last, if_ahead);
+      if (column.owns_sequence && table.files_gone() > 0) {
+        statements += statement;
+      } else {
+        salvage_.doubts.insert(fmt::format(
+            "The sequence {} has yet to give numbers that rows of {} have. If it was set back, run:{}",
+            column.sequence, found.lost.stored_in, statement));
+      }
     }
     return statements;
   }

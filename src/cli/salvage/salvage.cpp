@@ -130,6 +130,7 @@ Result<> salvage(const SalvageFlags& flags) {
   LossSearch search = flags.search;
   search.past_is_held = !copy;
   search.same_history = flags.target.backup.empty() && flags.target.timeline.empty();
+  search.just_before_mistake = flags.target.before_commit.has_value();
   const Salvage found = TRY(copy_lost_rows(*past, present, search));
   TRY(present.run(found.tables.empty() ? "ROLLBACK" : "COMMIT"));
   flags.json ? print_for_programs(found, copy.has_value()) : print_for_people(found);

@@ -95,6 +95,20 @@ Result<TextRow> passing_referrers(SqlConnection& past, SqlConnection& present, c
   return tables;
 }
 
+Result<std::optional<TextRow>> altered_by_older_release(SqlConnection& past, SqlConnection& present) {
+  if (!TRY(understands(present, "SELECT tideline_unknown_writer(0)"))) return std::nullopt;
+  const std::string query =
+      "SELECT oid, tideline_unknown_writer(oid) FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence "
+      "<> 't'";
+  std::map<std::string, std::string> old_writers;
+  for (const TextRow& row : TRY(past.run(query))) old_writers[row[0]] = row[1];
+  TextRow tables;
+  for (const TextRow& row : TRY(present.run(query))) {
+    if (old_writers.contains(row[0]) && old_writers.at(row[0]) != row[1]) tables.push_back(row[0]);
+  }
+  return tables;
+}
+
 Result<bool> has_table(SqlConnection& session, const std::string& oid) {
   return !TRY(find_table(session, oid)).empty();
 }

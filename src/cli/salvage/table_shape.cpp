@@ -33,6 +33,13 @@ Result<> read_inside_of(SqlConnection& session, const std::string& type, TableSh
 }
 
 Result<> read_sequence_of(SqlConnection& session, TableShape::Column& column) {
+  column.owns_sequence = !column.sequence.empty();
+  constexpr std::string_view kDraw = "nextval(";
+  if (const std::string& value = column.default_value; !column.owns_sequence && value.starts_with(kDraw) &&
+                                                       value.ends_with("'::regclass)") &&
+                                                       std::ranges::count(value, '\'') == 2) {
+    column.sequence = TRY(session.run("SELECT " + value.substr(kDraw.size() - 1)))[0][0];
+  }
   if (column.sequence.empty()) return {};
   const std::string query = fmt::format(
       "SELECT seqincrement, CASE WHEN seqincrement < 0 THEN seqmin ELSE seqmax END"

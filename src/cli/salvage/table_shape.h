@@ -19,9 +19,10 @@ struct TableShape {
     std::set<std::string> labels;                      // Of every enum inside its type, each with its OID.
     std::set<std::string> fields;                      // Of every composite type inside it.
     std::map<std::string, std::uint64_t> conversions;  // So far, by the OID of each table of the family.
-    std::string sequence;                              // The one that it owns, if any.
+    std::string sequence;                              // The one that it owns or draws from, if any.
     std::string step;                                  // Of that sequence.
     std::string limit;                                 // Where it ends.
+    bool owns_sequence = false;
     bool generated = false;
     bool needs_value = false;  // An INSERT cannot leave it out.
 

@@ -273,7 +273,10 @@ void CatalogWriter::claim_name(Oid schema, const std::string& name) {
 void CatalogWriter::release_name(Oid schema, const std::string& name) { erase_row(name_key(schema, name)); }
 
 void CatalogWriter::put(const Table& table) {
+  const auto last_writer =
+      writer_of_definition(transaction_, must(transaction_.latest_snapshot()), table.oid);
   put_row(object_key(ObjectKind::kTable, table.oid), encode_record(table));
+  if (last_writer) note_redefinition(transaction_, table, *last_writer);
 }
 void CatalogWriter::put(const Sequence& sequence) {
   put_row(object_key(ObjectKind::kSequence, sequence.oid), encode_record(sequence));

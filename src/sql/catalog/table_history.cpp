@@ -1,6 +1,7 @@
 #include "sql/catalog/table_history.h"
 
 #include "sql/catalog/record_codec.h"
+#include "sql/catalog/store.h"
 
 namespace tideline::sql {
 
@@ -16,11 +17,14 @@ struct TableHistory {
   std::vector<FormerTree> trees;
   std::map<std::uint16_t, std::uint32_t> conversions;
   std::vector<AddedKey> added_keys;
+  // Of the table's record: the last of this release, and the last that is not known to be.
+  txn::TransactionId own_writer{};
+  txn::TransactionId unknown_writer{};
 };
 
 void fields(auto& io, Is<TableHistory> auto& x) {
   io(x.trees, x.conversions);
-  io.optional(x.added_keys);
+  io.optional(x.added_keys, x.own_writer, x.unknown_writer);
 }
 
 TableHistory history_in(const txn::Row& row) {
@@ -64,6 +68,14 @@ void note_foreign_key(txn::Transaction& transaction, const Table& parent, AddedK
   });
 }
 
+void note_redefinition(txn::Transaction& transaction, const Table& table, txn::TransactionId last_writer) {
+  const txn::TransactionId writer = must(transaction.claim_id());
+  if (writer == last_writer) return;
+  edit_history(transaction, table, [&](TableHistory& history) {
+    if (std::exchange(history.own_writer, writer) != last_writer) history.unknown_writer = last_writer;
+  });
+}
+
 void erase_history(txn::Transaction& transaction, const Table& table) {
   if (table.persistence == Persistence::kTemporary) return;
   if (const auto keys = keys_added_to(transaction, must(transaction.latest_snapshot()), table.oid);
@@ -97,6 +109,22 @@ std::vector<AddedKey> keys_added_to(txn::Transaction& transaction, const txn::Sn
   txn::Row row;
   if (!must(transaction.get(snapshot, kTableHistoryTree, bytes_of(parent), row))) return {};
   return history_in(row).added_keys;
+}
+
+std::optional<txn::TransactionId> writer_of_definition(txn::Transaction& transaction,
+                                                       const txn::Snapshot& snapshot, Oid table) {
+  txn::Row row;
+  const Bytes key = static_cast<char>(ObjectKind::kTable) + Bytes(bytes_of(table));
+  if (!must(transaction.get(snapshot, kObjectTree, key, row, txn::Fetch::kKeys))) return std::nullopt;
+  return row.header.writer;
+}
+
+txn::TransactionId last_unknown_writer(txn::Transaction& transaction, const txn::Snapshot& snapshot,
+                                       Oid table, txn::TransactionId last_writer) {
+  txn::Row row;
+  if (!must(transaction.get(snapshot, kTableHistoryTree, bytes_of(table), row))) return last_writer;
+  const TableHistory history = history_in(row);
+  return history.own_writer == last_writer ? history.unknown_writer : last_writer;
 }
 
 }  // namespace tideline::sql

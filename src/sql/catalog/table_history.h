@@ -24,6 +24,8 @@ struct AddedKey {
 void note_former_tree(txn::Transaction& transaction, const Table& table, FormerTree tree);
 void note_conversion(txn::Transaction& transaction, const Table& table, std::uint16_t column_number);
 void note_foreign_key(txn::Transaction& transaction, const Table& parent, AddedKey added);
+// For each change of its record, which `last_writer` wrote before.
+void note_redefinition(txn::Transaction& transaction, const Table& table, txn::TransactionId last_writer);
 // Its foreign keys stay listed, since a cascade may have passed through it.
 void erase_history(txn::Transaction& transaction, const Table& table);
 
@@ -36,5 +38,13 @@ void erase_history(txn::Transaction& transaction, const Table& table);
 // The foreign keys that were ever made to refer to it, oldest first.
 [[nodiscard]] std::vector<AddedKey> keys_added_to(txn::Transaction& transaction,
                                                   const txn::Snapshot& snapshot, Oid parent);
+// Of the table's record. Nothing unless `snapshot` sees one.
+[[nodiscard]] std::optional<txn::TransactionId> writer_of_definition(txn::Transaction& transaction,
+                                                                     const txn::Snapshot& snapshot,
+                                                                     Oid table);
+// It changes whenever an earlier release, which keeps none of this history, writes the table's record.
+[[nodiscard]] txn::TransactionId last_unknown_writer(txn::Transaction& transaction,
+                                                     const txn::Snapshot& snapshot, Oid table,
+                                                     txn::TransactionId last_writer);
 
 }  // namespace tideline::sql

@@ -214,6 +214,16 @@ Value added_keys_of_table(const Call& call) {
   return oids.finish(call.arena());
 }
 
+// For the same. Where this differs between two moments, that list may lack a key of this table.
+Value unknown_writer_of_table(const Call& call) {
+  txn::Transaction& transaction = call.environment().session().transaction;
+  const txn::Snapshot snapshot = must(transaction.snapshot());
+  const std::optional<txn::TransactionId> writer = writer_of_definition(transaction, snapshot, call.oid(0));
+  if (!writer) return {};
+  return Value::integer(
+      static_cast<std::int64_t>(last_unknown_writer(transaction, snapshot, call.oid(0), *writer)));
+}
+
 }  // namespace
 
 void add_catalog_functions(FunctionTable& table) {
@@ -281,6 +291,7 @@ void add_catalog_functions(FunctionTable& table) {
                     {.name = "option_value", .result = kText, .open = option_parts}});
   table.add("tideline_conversions", {kOid, kInt2}, kInt8, conversions_of_column).changing();
   table.add("tideline_added_keys", {kOid}, array_of(kOid), added_keys_of_table).changing();
+  table.add("tideline_unknown_writer", {kOid}, kInt8, unknown_writer_of_table).changing();
   add_publication_functions(table);
   add_transaction_functions(table);
   add_notification_functions(table);
