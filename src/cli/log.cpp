@@ -75,8 +75,14 @@ class Describer {
   Result<Json> writes_of(const CommitSummary& summary) {
     Json writes = Json::array();
     std::vector<Write> named = summary.writes;
-    std::erase_if(named, [&](const Write& write) { return distrusted_.contains(write.tree_serial); });
+    std::erase_if(named, [&](const Write& write) {
+      return distrusted_.contains(write.tree_serial) || rewritten_.contains(write.tree_serial);
+    });
     if (link_ && !named.empty()) writes = TRY(ask(named)).at("writes");
+    for (Json& write : writes) {
+      if (write.at("table") == sql::kVanishedTable)
+        write["table"] = "(a table that was dropped or rewritten)";
+    }
     for (const Write& write : all_of(summary)) {
       const auto same_kind = [&](const Write& first) {
         return first.tree_serial == write.tree_serial && first.operation == write.operation;
@@ -105,6 +111,7 @@ class Describer {
       if (write.operation == Operation::kDropTree && !write.key.empty())
         tables_[write.tree_serial] = write.key;
     }
+    TRY(learn_rewrite(summary));
     if (sought_.empty()) return {};
     const std::set<std::string> freed = names_in(summary, Operation::kErase);
     const std::set<std::string> claimed = names_in(summary, Operation::kInsert);
@@ -158,6 +165,29 @@ class Describer {
     std::vector<Write> all = summary.writes;
     all.insert(all.end(), summary.later_kinds.begin(), summary.later_kinds.end());
     return all;
+  }
+
+  // A node knows only a table's last trees, and none that 0.5.0 replaced. The rewrite's commit shows whose
+  // they were, if it changed just one table. Writes to indexes are in no summary.
+  Result<> learn_rewrite(const CommitSummary& summary) {
+    if (!link_ || !summary.names_every_tree) return {};
+    std::set<std::uint32_t> replaced;
+    for (const Write& write : all_of(summary)) {
+      if (write.operation == Operation::kDropTree && write.key.empty()) replaced.insert(write.tree_serial);
+    }
+    for (const Write& write : all_of(summary)) {
+      if (write.operation == Operation::kCreateTree) replaced.erase(write.tree_serial);
+    }
+    if (replaced.empty()) return {};
+    const std::vector<std::optional<std::string>> tables = TRY(redefined_by(summary));
+    if (tables.empty() || !tables.front() || std::ranges::count(tables, tables.front()) != std::ssize(tables))
+      return {};
+    for (const std::uint32_t serial : replaced) {
+      if (TRY(table_of({serial}))) continue;
+      tables_[serial] = tables.front();
+      rewritten_.insert(serial);
+    }
+    return {};
   }
 
   static bool in_catalog(const Write& write, Operation operation) {
@@ -260,6 +290,7 @@ class Describer {
   std::set<std::string> renamed_;  // Later names of tables that may once have had the one sought.
   bool lost_track_ = false;        // Any table may have had it.
   std::set<std::uint32_t> distrusted_;
+  std::set<std::uint32_t> rewritten_;  // Trees whose tables only the log has named.
 };
 
 // The trees that were made in `log` after it parted from the present history.
