@@ -14,4 +14,15 @@ within one range of its limit.
 
 **Test.** `GivenNumbersTest.AMigrationThatIsOpenAtTheTargetHidesNoNumber`, `NorDoesOneThatNeverCommits` and `ARestartDoesNotPassForACycle`.
 
-**Cost.** One small record for each such sequence. Log of 0.5.0 lacks it.
+**Cost.** One small record for each such sequence.
+
+## Log of 0.5.0, which lacks that record
+
+**A wrong guess** above: the log does say how far back to read. A commit's summary lists the trees that it made, and each root was logged with its serial.
+
+**Fix.** If a commit past the target defines a sequence, and made a tree whose root is not in that log, the rollback reads back in doubling steps until it meets the root. It takes only the ranges on those pages, and their later names.
+If the archive ends first, it says that numbers may repeat. A transaction that never commits needs nothing: its tree goes, and PostgreSQL gives those numbers again too.
+
+**Test.** `test_a_rollback_passes_the_numbers_of_an_open_migration`.
+
+**Cost.** Up to four times the log since that tree was made is read, also if 0.6.0 wrote it.

@@ -3,13 +3,14 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "changes/slot_keeper.h"
 #include "sql/catalog/slot_tree.h"
-#include "txn/summary.h"
 
 namespace tideline::changes {
 namespace {
 
 constexpr Format kFormat{"TLRPSLOT", 1};
+constexpr std::size_t kMostPossibleNames = 4 * kMaxSlots;  // Several histories may be read.
 
 Result<TreeId> tree_to_write(txn::Transaction& transaction) {
   const txn::Snapshot snapshot = TRY(transaction.latest_snapshot());
@@ -70,8 +71,13 @@ Result<> put_slot(txn::Transaction& transaction, const Slot& slot) {
 
 // The anchor is rewritten only so that the commit's summary shows what the other write is.
 Result<> add_slot(txn::Transaction& transaction, const Slot& slot) {
+  if (slot.temporary) {
+    // Or it would pass for a lasting one of 0.5.0.
+    transaction.leave_out_of_summaries(TRY(tree_to_write(transaction)));
+    transaction.mark_as_unlisted();
+    return put_slot(transaction, slot);
+  }
   TRY(put_slot(transaction, slot));
-  if (slot.temporary) return {};
   const txn::Snapshot snapshot = TRY(transaction.latest_snapshot());
   txn::Row anchor;
   if (TRY(transaction.get(snapshot, sql::kSlotAnchorTree, sql::kSlotAnchorKey, anchor))) {
@@ -83,6 +89,7 @@ Result<> add_slot(txn::Transaction& transaction, const Slot& slot) {
 }
 
 Result<> CreatedSlots::add(const Record& record) {
+  if (record.start < std::exchange(read_until_, record.end)) new_tree_ = 0;
   if (record.kind != RecordKind::kCommit) return {};
   const auto summary = TRY(txn::CommitSummary::decode(TRY(CommitPayload::decode(record.payload)).summary));
   const bool creates = std::ranges::any_of(summary.writes, [](const txn::CommitSummary::Write& write) {
@@ -94,7 +101,27 @@ Result<> CreatedSlots::add(const Record& record) {
     if (creates && operation == txn::Operation::kInsert && !txn::is_catalog_tree(make_tree_id(tree, 0)))
       rows_.emplace(key, tree);
   }
+  if (!creates) add_unmarked(summary);
   return {};
+}
+
+void CreatedSlots::add_unmarked(const txn::CommitSummary& summary) {
+  using enum txn::Operation;
+  const std::vector<txn::CommitSummary::Write>& writes = summary.writes;
+  const bool is_first = writes.size() > 1 && writes[0].operation == kCreateTree &&
+                        writes[1].tree_serial == serial_of(sql::kSlotAnchorTree);
+  if (is_first) new_tree_ = writes[0].tree_serial;
+  if (writes.size() != (is_first ? 3 : 1)) return;
+  const auto& [tree, operation, key] = writes.back();
+  if (operation == kErase && possible_.contains(tree)) possible_[tree].erase(key);
+  const bool is_name = key.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") == Bytes::npos;
+  if (operation != kInsert || !is_name || other_trees_.contains(tree)) return;
+  if (tree == new_tree_) {
+    rows_.emplace(key, tree);
+  } else if (possible_[tree].insert(key); possible_[tree].size() > kMostPossibleNames) {
+    possible_.erase(tree);
+    other_trees_.insert(tree);
+  }
 }
 
 std::set<std::string> CreatedSlots::names() const {

@@ -2,10 +2,12 @@
 // commit to the catalog has every statement planned again.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "log/record.h"
 #include "sql/replication_slots.h"
+#include "txn/summary.h"
 #include "txn/transaction.h"
 
 namespace tideline::changes {
@@ -26,11 +28,21 @@ using Slot = sql::ReplicationSlot;
 // The lasting slots that a stretch of log created, and did not drop again.
 class CreatedSlots {
  public:
-  // Takes every record in log order.
+  using ByTree = std::map<std::uint32_t, std::set<std::string>>;  // By its serial.
+
+  // Takes every record in log order, one history after another.
   [[nodiscard]] Result<> add(const Record& record);
   [[nodiscard]] std::set<std::string> names() const;
+  // 0.5.0 created a slot by a plain insertion. These are slots if theirs was the slots' tree before that log.
+  [[nodiscard]] const ByTree& possible_names() const { return possible_; }
 
  private:
+  void add_unmarked(const txn::CommitSummary& summary);
+
+  ByTree possible_;
+  std::set<std::uint32_t> other_trees_;  // They have had more rows than there can be slots.
+  std::uint32_t new_tree_ = 0;           // The slots', if the history that is being read created it.
+  Lsn read_until_;
   std::set<std::pair<std::string, std::uint32_t>> rows_;  // Each with the serial of its tree.
 };
 

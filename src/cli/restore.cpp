@@ -96,6 +96,13 @@ Result<> prepare_on_demand(const std::shared_ptr<repo::Repository>& repository, 
   return {};
 }
 
+Result<> leave_slots(const Path& data_dir, const repo::RestorePlan& plan,
+                     const std::shared_ptr<repo::Repository>& repository) {
+  ProgressLine line;
+  return leave_slot_names(data_dir, plan.history, plan.target, repository,
+                          std::bind_front(&ProgressLine::show, &line, "looking for younger slots"));
+}
+
 Result<> carry_out(const std::shared_ptr<repo::Repository>& repository, const repo::RestorePlan& plan,
                    repo::RestoreOptions options, const Path& data_dir) {
   options.urgency = kUrgency;
@@ -194,7 +201,7 @@ Result<> restore(const RestoreFlags& flags) {
         learn_of_stop(flags.repo.shard, config, options))
       restored = carry_out(repository, plan, options, flags.into);
     TRY(restored);
-    if (!flags.demand.read_only) TRY(leave_slot_names(flags.into, plan.history, *repository));
+    if (!flags.demand.read_only) TRY(leave_slots(flags.into, plan, repository));
     if (const Result<> passed = pass_on_schedule(config, flags.into); !passed)
       note("The backup schedule could not be read, so set it anew: " + passed.error().message);
     note(
@@ -375,7 +382,7 @@ Result<> restore_into(const Config& source, const TargetFlags& target, const Dem
   note(text);
   TRY(demand.given() ? prepare_on_demand(repository, plan, source, demand, data_dir)
                      : carry_out(repository, plan, restore_options(source), data_dir));
-  return demand.read_only ? Result<>() : leave_slot_names(data_dir, plan.history, *repository);
+  return demand.read_only ? Result<>() : leave_slots(data_dir, plan, repository);
 }
 
 Result<> pass_on_schedule(const Config& source, const Path& data_dir) {

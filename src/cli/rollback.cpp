@@ -104,7 +104,7 @@ void describe_numbers(const Json& summary) {
   if (summary.at("numbers_unnamed")) {
     fmt::print(
         "Past the target, a sequence was created, altered or restarted under 0.4.0 or earlier, whose log "
-        "does not say which.\n"
+        "does not say which; or in a transaction whose start the archive lacks.\n"
         "It may give its later numbers again: move it on with setval before clients write.\n");
   }
   if (summary.at("sequences").empty()) return;

@@ -6,6 +6,9 @@ import pytest
 from harness import STEADY, connect, free_ports, running_release, tideline
 from known_issues import known_issue, shows_the_bug
 from messages import Wire, query
+from unarchived_writes import write_without_n3_and_crash
+
+from tests.cluster.test_slots import create_slot
 
 DRAW = "SELECT nextval('ids') FROM generate_series(1, 1500)"
 
@@ -29,34 +32,6 @@ def roll_back(shard, *target):
     shard.run("rollback", "n1", "--yes")
     shard.run("cluster", "start", "n1")
     shard.primary()
-
-
-@known_issue("`log` does not name a table's commits from before a rewrite by 0.5.0")
-def test_log_names_a_table_that_the_last_release_rewrote(new_shard):
-    shard = old_shard(new_shard, "0.5.0")
-    shard.sql("CREATE TABLE payments (id int)")
-    shard.sql("INSERT INTO payments VALUES (1)")
-    shard.sql("VACUUM FULL payments")
-    upgrade(shard)
-    shard.await_archive()
-    listed = shard.run("log").stdout
-    with shows_the_bug():
-        assert "no longer exists" not in listed
-
-
-@known_issue("the log of 0.5.0 does not name the numbers of a sequence that an open transaction had altered")
-def test_a_rollback_passes_the_numbers_of_the_last_releases_migration(new_shard):
-    shard = old_shard(new_shard, "0.5.0")
-    shard.sql("CREATE SEQUENCE ids")
-    with running_release("0.5.0"), connect(shard.conninfo()) as migration:
-        migration.execute("ALTER SEQUENCE ids RESTART WITH 2")
-        given = set(migration.execute(DRAW))
-        shard.run("restore-point", "good")
-    upgrade(shard)
-    roll_back(shard, "--to-name", "good")
-    again = given.intersection(shard.sql(DRAW))
-    with shows_the_bug():
-        assert len(again) == 0
 
 
 @known_issue("the log of 0.4.0 does not name the numbers of a sequence that was altered in it")
@@ -121,19 +96,17 @@ def test_an_older_expiry_spares_a_kept_backup(new_shard, release):
         assert list(shard.dir.glob(f"repo/backups/{kept}/pages/*"))
 
 
-@known_issue("salvage misses the cascade of a foreign key that 0.5.0 added, if it was dropped again")
-def test_salvage_notices_a_key_of_the_last_release_that_came_and_went(new_shard, folder):
-    shard = old_shard(new_shard, "0.5.0")
-    shard.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE TABLE cards AS TABLE t")
-    shard.run("backup", "create")
-    shard.run("restore-point", "good")
-    shard.sql("ALTER TABLE cards ADD CONSTRAINT brief FOREIGN KEY (id) REFERENCES t ON DELETE CASCADE")
-    shard.sql("DELETE FROM t")
-    shard.sql("ALTER TABLE cards DROP CONSTRAINT brief")
-    upgrade(shard)
-    done = shard.run(
-        "salvage", "t", "--to-name", "good", "--work-dir", folder, "--port", free_ports(), check=False
-    )
-    assert "salvaged.t" in done.stdout, done.stderr
+@known_issue("0.5.0 names a slot only in its log")
+def test_a_slot_of_the_last_release_outlasts_the_loss_of_its_log(new_shard):
+    shard = old_shard(new_shard, "0.5.0", standbys=2)
+    create_slot(shard, "older")
+    write_without_n3_and_crash(shard, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+    shard.run("cluster", "start", "n3")
+    shard.await_state("n3", "catching_up")
+    shard.run("failover", "--accept-data-loss")
+    for name in ("n1", "n2"):
+        shard.run("node", "remove", name, "--accept-one-copy")
+    slots = shard.sql("SELECT slot_name FROM pg_replication_slots", node=shard.primary())
+    assert ("older",) in slots
     with shows_the_bug():
-        assert done.returncode == 1 or "cards" in done.stdout
+        assert ("s",) in slots

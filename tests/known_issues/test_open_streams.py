@@ -32,21 +32,6 @@ def test_a_confirmed_commit_does_not_come_again(lone_node):
         assert ids == [2]
 
 
-@known_issue("the pulses of 0.5.0 name no slots, and a restore reads no log past its target")
-def test_a_restore_keeps_a_younger_slot_of_the_last_release_as_lost(new_shard):
-    with running_release("0.5.0"):
-        old = new_shard().up(standbys=0)
-        old.sql(PUBLISHED)
-        old.run("backup", "create")
-        old.run("restore-point", "good")
-        create_slot(old)
-        old.await_archive()
-    restored = new_shard("restored").up("--from-repo", old.dir / "repo", "--to-name", "good", standbys=0)
-    slots = restored.sql("SELECT slot_name, invalidation_reason FROM pg_replication_slots")
-    with shows_the_bug():
-        assert slots == [("s", "history_changed")]
-
-
 @known_issue("tables are locked one by one, and writers in both orders keep one of them busy")
 def test_an_owner_publishes_several_busy_tables(lone_node):
     [(database,)] = lone_node.sql("SELECT current_database()")

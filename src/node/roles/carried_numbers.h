@@ -12,8 +12,9 @@ namespace tideline {
 [[nodiscard]] Result<> leave_given_numbers(const Path& data_dir, Timeline timeline, const GivenUp& given_up);
 
 // For a restored folder: the slots that the repository's shard has now, which may be younger than the target.
-[[nodiscard]] Result<> leave_slot_names(const Path& data_dir, const History& restored,
-                                        repo::Repository& repository);
+[[nodiscard]] Result<> leave_slot_names(const Path& data_dir, const History& restored, Lsn target,
+                                        const std::shared_ptr<repo::Repository>& repository,
+                                        GivenUpReader::Progress progress);
 
 // On every start as primary, before it lets a client in or hands out a page.
 [[nodiscard]] Result<> pass_given_numbers(const Path& data_dir, Log& log, txn::Database& database,

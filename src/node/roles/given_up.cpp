@@ -49,6 +49,7 @@ Result<> GivenUpReader::read(const ArchivedLog& present, const std::stop_token& 
         other.fork < parted && other.log.history().newest() < kept_.timeline_until(parted);
     if (!is_present && !was_passed) TRY(read_on({other.log.history(), other.log.end()}, stop));
     at_ = {};
+    migrations_ = {};
   }
   return read_on(present, stop);
 }
@@ -77,12 +78,15 @@ Result<> GivenUpReader::read_on(const ArchivedLog& present, const std::stop_toke
     discarded.commits.clear();
     discarded.unlisted_bytes = std::min(at_, end).bytes_since(fork);
   }
-  return {};
+  // A tree may have been made in the log that is missing.
+  return found.unread ? Result<>()
+                      : migrations_.add_their_numbers(found.numbers, repository_, history, fork, stop);
 }
 
 Result<> GivenUpReader::take(const Record& record) {
   Discarded& discarded = found.discarded;
   TRY(found.numbers.add(record));
+  TRY(migrations_.add(record));
   TRY(found.slots.add(record));
   TRY(add_commit(discarded, record));
   if (auto& commits = discarded.commits; commits.size() > kMostListedCommits) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "changes/slot_table.h"
+#include "node/roles/open_migrations.h"
 #include "repair/rewind.h"
 #include "repo/store/repository.h"
 #include "shard/losses.h"
@@ -48,6 +49,7 @@ class GivenUpReader {
   const std::shared_ptr<repo::Repository> repository_;
   const History kept_;
   const Progress progress_;
+  OpenMigrations migrations_;
   Lsn at_;  // In the history that is being read; zero before its first record.
 };
 

@@ -193,6 +193,23 @@ Result<> GivenNumbers::add(const Record& record) {
   });
 }
 
+Result<> GivenNumbers::add_names(const Record& record) {
+  if (record.kind != RecordKind::kPages || !record.edits.empty() || txn::NotePiece::is_one(record.payload))
+    return {};
+  return read_spans(record.payload, [this](Oid oid, Span& span) {
+    span = in_history_.contains(oid) ? in_history_.at(oid) : kNoNumbers;
+  });
+}
+
+void GivenNumbers::add_earlier(const GivenNumbers& earlier) {
+  for (const auto kind : {&GivenNumbers::spans_, &GivenNumbers::by_owner_}) {
+    for (const auto& [key, span] : earlier.*kind)
+      widen((this->*kind).try_emplace(key, span).first->second, span);
+  }
+  latest_.insert(earlier.latest_.begin(), earlier.latest_.end());
+  if (earlier.misses_some()) note_missing();
+}
+
 GivenNumbers::Spans GivenNumbers::with_latest(Spans spans) const {
   for (auto& [key, span] : spans) span.latest = latest_.at(key.second);
   return spans;

@@ -28,8 +28,13 @@ class GivenNumbers {
 
   // Takes every record in log order, one history after another.
   [[nodiscard]] Result<> add(const Record& record);
-  // Whether log of 0.4.0 or earlier has numbers that pass() cannot assign to a sequence.
-  [[nodiscard]] bool misses_some() const { return unnamed_.misses_some(); }
+  // Takes only the new names that a record gives to sequences which have been met.
+  [[nodiscard]] Result<> add_names(const Record& record);
+  // `earlier` is of the log before this one's.
+  void add_earlier(const GivenNumbers& earlier);
+  void note_missing() { misses_some_ = true; }
+  // Whether pass() may leave numbers out, such as those that log of 0.4.0 or earlier assigns to no sequence.
+  [[nodiscard]] bool misses_some() const { return misses_some_ || unnamed_.misses_some(); }
   [[nodiscard]] Spans spans() const { return with_latest(spans_); }
 
   // Moves each sequence past the numbers that were given under its id, its name or its column's name. One
@@ -53,6 +58,7 @@ class GivenNumbers {
   UnnamedRanges unnamed_;
   std::map<Oid, Span> in_history_;  // Only of the one being read, since another may reuse an id.
   Lsn read_until_;
+  bool misses_some_ = false;
 };
 
 // On every start as primary, before a client is in. `loss` is the number of the newest timeline that gave up
