@@ -1,5 +1,6 @@
 """A lost node returns at an awkward moment, with numbers that lie beyond the sequences' leap."""
 
+import re
 import shutil
 import signal
 import tomllib
@@ -84,7 +85,8 @@ def test_it_runs_on_without_etcd_and_hears_of_the_election_late(steady_shard, sp
     relay = links.route("n2", "etcd", ("127.0.0.1", int(endpoint.rpartition(":")[2])))
     shard.run("cluster", "stop", "n2")
     never_answers = {"TIDELINE_FAULTS": "fence.promised=sleep:20000"}
-    shard.run("cluster", "start", "n2", "--set", f"etcd_endpoints=https://{relay}", env=never_answers)
+    settings = harness.set_flags([f"etcd_endpoints=https://{relay}", "redo_time=1h"])
+    shard.run("cluster", "start", "n2", *settings, env=never_answers)
     shard.await_state("n2", "standby")
     shard.sql(TABLE)
     shard.await_replay()
@@ -102,6 +104,9 @@ def test_it_runs_on_without_etcd_and_hears_of_the_election_late(steady_shard, sp
     spawn("failover", harness.PROGRAM, "failover", "--accept-data-loss", *shard.flags)
     eventually("n3 has claimed", lambda: '"claimant":"n3"' in (shard.dir / "n3/shard.json").read_text())
     shard.signal("n2", signal.SIGCONT)
-    eventually("n2 follows", lambda: shard.node("n2").get("following") == "n3")
+    # If it has written a page of that log, it asks etcd before it rewinds.
+    eventually("n2 has tried", lambda: re.search(r"following n3|cannot follow n3 \(etcd", shard.reason("n2")))
+    links.mend([("n2", "etcd")])
     shard.await_state("n2", "standby")
+    eventually("it keeps no numbers", lambda: not (shard.dir / "n2/lost-numbers").exists())
     assert shard.sql(NEXT, node=shard.primary()) > given
