@@ -17,3 +17,5 @@
 **A fourth way.** The fence of the lossy election itself reaches such a standby late, and it needs no rewind. Its record showed no loss, so it cut its log unread.
 Now it asks etcd before it cuts log for a timeline that its record lacks. Without an answer it keeps the numbers as if there had been a loss. That costs up to a quarter of `failover_timeout`, and may skip numbers that nobody was given.
 The test is `test_it_runs_on_without_etcd_and_hears_of_the_election_late`.
+
+**That test found a fifth,** once in twenty runs. A standby that had not yet replayed the lost log went on serving, and only one that caught up handed its numbers over. Now each does as it begins to stream.

@@ -92,7 +92,8 @@ def test_a_rollback_passes_the_numbers_of_an_open_migration(old, steps):
 @pytest.mark.parametrize("way", ["restore", "rollback"])
 def test_a_younger_slot_is_kept_as_lost(old, new_shard, way, is_first):
     old.sql(f"{PUBLISHED}; CREATE TABLE names (name text PRIMARY KEY)")
-    brief = "SELECT pg_drop_replication_slot(slot_name) FROM pg_create_logical_replication_slot('brief', 'pgoutput')"
+    brief = """SELECT pg_drop_replication_slot(slot_name)
+        FROM pg_create_logical_replication_slot('brief', 'pgoutput')"""
     if not is_first:
         old.sql(brief)
     mark_as_good(old)

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import STEADY, connect, free_ports, running_release, tideline
+from harness import STEADY, running_release, tideline
 from known_issues import known_issue, shows_the_bug
 from messages import Wire, query
 from unarchived_writes import write_without_n3_and_crash

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from consumers import OPTIONS, read_transaction, replication
-from harness import connect, eventually, running_release
+from harness import connect, eventually
 from known_issues import known_issue, shows_the_bug
 
 from tests.cluster.test_slots import PUBLISHED, create_slot, first_transaction, pay

@@ -476,7 +476,7 @@ class Follower {
 
     const auto archiving = offer_to_archive(storage_, links_, links_.repo);
     service_.clients->hold_logins({});
-    if (!serving_) outcome = catch_up(ended.token());
+    if (await_passing_of_lost_numbers(ended.token()) && !serving_) outcome = catch_up(ended.token());
     if (outcome && serving_) wait_for_trouble(ended.token());
 
     // An election may follow. Clients that look for a primary would meanwhile go round all nodes, and
@@ -552,15 +552,20 @@ class Follower {
     return fmt::format("following {} on timeline {}", leader_.name, turn_.timeline.number);
   }
 
+  // Also for a standby that goes on serving, since it had not yet replayed what it has cut.
+  bool await_passing_of_lost_numbers(const std::stop_token& stop) {
+    for (Backoff pause(5ms, kDamageCheckGap); !hand_over_lost_numbers(links_, leader_, stop);) {
+      if (service_.instance()->failure() || !sleep_for(pause.next(), stop)) return false;
+    }
+    return true;
+  }
+
   // I11 and I14. It must reach all that was saved when it connected, which covers whatever it showed
   // before a restart, and that must include this timeline's start.
   Result<> catch_up(const std::stop_token& stop) {
     Instance& instance = *service_.instance();
     const Watermark& replayed = instance.replayer().replayed();
     const PrimaryGreeting& primary = receiver_->greeting();
-    for (Backoff pause(5ms, kDamageCheckGap); !hand_over_lost_numbers(links_, leader_, stop);) {
-      if (instance.failure() || !sleep_for(pause.next(), stop)) return {};
-    }
     // Until the primary has noticed this stream, it may clean up what a first query here would need.
     sleep_for(kNoticeTime, stop);
     const Lsn least =
