@@ -35,14 +35,18 @@ A new fault point would have done too, but changes what every seed of the fault 
 | A keepalive's wait for the lease in a new timeline | `NamesANewTimelinesPositionOnlyOnceItsPrimaryHasRenewedTheLease` |
 | Echoing no probe after a fence | `AnswersNoProbeAfterAFence` |
 | A batch's dependence on what it overwrites | `ABatchDependsOnTheCommitThatItOverwrites` |
+| Replay asks under the latch whether a page is torn | `AnEditMendsAPageThatWasFoundTornWhileItWaited` |
+| A task that waits for a frame wakes the evictor | `MemoryThatComesBackWakesAWaiterAtWhicheverMomentItComes` |
+| The stop token of a replay that waits for room | `AStopEndsAReplayThatWaitsForRoomAmongTheEdits`. The fault itself was a second look at that room, which is gone |
+| A failed read of patch files is no damage | `test_a_failed_read_of_the_patch_files_is_no_damage`. A promotion waits for that read, so it cannot fail later |
+| The long wait of `restore-point` | `ConfirmsARestorePointThoughThatTakesMinutes`, in simulated time |
+| Every node rewinds after a rollback; a rewind's stored list | `EveryNodeRewindsAfterTheRollbackOfARunningShard` and `CopiesAgainThePagesWhoseVersionsFellBeforeTheyWereSynced`, which are not new |
 
 ## Still without one
 
 | What | Remark |
 |---|---|
-| [Four fixes in the page store](pending-edits.md) | Three are races of a few instructions. For the fourth, a failed read of patch files, a node did recover in one trial. But nothing makes that read fail only once it leads |
-| The long wait of `restore-point` | It takes over a minute |
 | The whole chain of a slot's lease across histories | Both of its guards now have tests |
 | NFS, a real S3, 2 TB | None is at hand. The reading of NFS's options has a test |
-| A resync's mark; two rules of rollback; two rules of election | The simulator misses them. The first has `ResumedResync`; the others' unit tests were not tried again |
+| A resync's mark; two rules of election | The simulator misses them. The first has `ResumedResync`; the others' tests in `tests/shard` were not tried again |
 | The full torture run, also under sanitizers | See [the checks of 0.6.0](checks-0.6.0.md) for what has run |

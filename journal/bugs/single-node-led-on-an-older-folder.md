@@ -23,3 +23,8 @@ A crashed node whose disk is moved to another machine needs `failover --accept-d
 
 **What is left, and has no fix on one machine.** In run A the node saves up to *p* and loses power. In run B all disks of the machine are copied at *p*, one more commit is acknowledged and not yet archived, the power fails, and all the copies are put back.
 Memory is empty, and every disk, etcd and the repository are equal. The node must lead in A, so it leads in B. That includes a machine with one disk that goes back to a snapshot. Only a second machine on the commit path tells them apart, and that is a standby.
+
+## A part of the folder
+
+The guarantees also assumed that such a disk is not lost "in part". We tried every choice among the log, the control files, the pages, their versions and the patches, each put back and each deleted, after a crash and a reboot with unarchived writes.
+In 60 of those 62 runs the node refused, and in two it gave the right rows. So that assumption is gone. `test_an_older_copy_of_a_part_of_its_folder_is_noticed_after_a_reboot` keeps four of the cases.

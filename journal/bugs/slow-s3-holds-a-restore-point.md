@@ -15,4 +15,4 @@ At two seconds a request no look ended within its limit at all, so the nodes rel
 
 **Not tried.** Requests side by side, which would make it faster. Undoing those two commits would bring back lost log, which is worse.
 
-**Test.** `FreshCopy.IsOutdatedByAStoreThatIsTooSlowForTheFirstLooks`. The command's own wait has none, since that would take minutes.
+**Test.** `FreshCopy.IsOutdatedByAStoreThatIsTooSlowForTheFirstLooks`. The command's own wait has `Simulation.ConfirmsARestorePointThoughThatTakesMinutes`.

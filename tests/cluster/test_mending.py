@@ -178,6 +178,20 @@ def test_a_damaged_patch_file_that_compare_meets_is_replaced(new_shard):
     assert shard.sql(NOTE, node="n2") == [("later words",)]
 
 
+def test_a_failed_read_of_the_patch_files_is_no_damage(new_shard):
+    shard = shard_with_a_note(new_shard, standbys=0)
+    place_of(shard, "n1", b"first words")
+    shard.sql("UPDATE notes SET note = 'later words'")
+    await_checkpoint(shard, "n1")
+    shard.kill("n1")
+    shard.run("cluster", "stop", "n1")
+    assert any(b"later" in file.read_bytes() for file in (shard.dir / "n1/patches").iterdir())
+    shard.run("cluster", "start", "n1", env={"TIDELINE_FAULTS": "pages.read_patches=fail@1"}, check=False)
+    eventually("it has started", lambda: shard.node("n1")["state"] in ("primary", "unusable"))
+    assert "pages.read_patches" in (shard.dir / "n1.log").read_text()
+    assert shard.sql(NOTE, node="n1") == [("later words",)]
+
+
 def test_a_stale_page_that_its_note_hides_too(new_shard):
     shard = shard_with_a_note(new_shard, "page_check_interval=0s")
     file, place = place_of(shard, "n2", b"first words")

@@ -55,6 +55,28 @@ def test_a_copy_of_a_crashed_single_node_does_not_lead_at_its_address(lone_node,
     assert lone_node.sql(PAID, node=lone_node.primary()) == ([(1,)] if remedy == "the newest folder" else [])
 
 
+@pytest.mark.parametrize(
+    "older", ["log", "log control* lock", "pages position* patches", "pages position* patches control* lock"]
+)
+def test_an_older_copy_of_a_part_of_its_folder_is_noticed_after_a_reboot(lone_node, run_dir, older):
+    crash_after_an_unarchived_payment(lone_node, before=lambda: lone_node.snapshot("n1", "copy"))
+    for pattern in older.split():
+        for part in (lone_node.dir / "n1").glob(pattern):
+            shutil.rmtree(part) if part.is_dir() else part.unlink()
+        for part in (lone_node.dir / "copy").glob(pattern):
+            part.rename(lone_node.dir / "n1" / part.name)
+    for file in run_dir.iterdir():
+        if file.suffix != ".mark":
+            file.unlink()
+    lone_node.run("cluster", "start", "n1")
+
+    def refuses():
+        return lone_node.node("n1")["state"] == "unusable" or "older copy" in lone_node.reason("n1")
+
+    eventually("a decision", lambda: lone_node.status()["primary"] or refuses())
+    assert refuses() or lone_node.sql(PAID) == [(1,)]
+
+
 def test_a_copy_does_not_lead_although_etcd_went_back_with_it(lone_node):
     def copy_both_and_restart():
         lone_node.down()

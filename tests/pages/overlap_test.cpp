@@ -1,5 +1,6 @@
 // Replay that starts before the stored edits end, and work that overlaps on one page.
 #include "base/checksum.h"
+#include "pages/applier.h"
 #include "pages/parts.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
@@ -116,6 +117,41 @@ TEST(Overlap, PowerCutsDuringRecoveryLoseNothing) {
   ASSERT_TRUE(node.replayer->replayed().wait(marks.back())) << node.replayer->failure()->message;
   EXPECT_TRUE(node.cache->source().digest(kAll));
   EXPECT_EQ(contents_of(*node.cache, kAll.count), contents_of(*primary.cache, kAll.count));
+}
+
+TEST(Overlap, AnEditMendsAPageThatWasFoundTornWhileItWaited) {
+  constexpr PageId kPage{7};
+  TestStorage node(kNoSteps);
+  PageCache::Parts& parts = node.cache->parts();
+  must(parts.pending.await_inherited());
+  const PagePin unloaded = must(parts.table.find_or_add(kPage));
+  std::optional<PendingEdits::Slot> loading(std::in_place, parts.pending, kPage);
+  std::jthread replay([&] {
+    must(Applier(*node.cache).apply(std::array{LoggedEdit{{kPage, 0, false, {}}, Lsn(), Lsn(1)}}));
+  });
+  sleep_for(20ms);  // An edit that comes later would hide the fault.
+  Frame evicted_at_once;
+  evicted_at_once.id = kPage;
+  parts.loader.set_torn(evicted_at_once, true);
+  loading.reset();
+  replay.join();
+  EXPECT_FALSE(parts.pending.holds(kPage));
+  EXPECT_FALSE(parts.loader.torn(kPage));
+}
+
+TEST(Overlap, AStopEndsAReplayThatWaitsForRoomAmongTheEdits) {
+  TestStorage node({.cache_bytes = kMiB, .redo_time = 1h, .edit_bytes = 128 * kKiB});
+  Bytes runs;
+  append_run(runs, 0, Bytes(100, '\0'));
+  const ArmedFault full("pages.merge", [&]() -> Result<> {
+    if (node.cache->parts().pending.full()) node.cache->parts().interruption.request_stop();
+    return fail(ErrorCode::kDiskFull, "full");
+  });
+  Applier applier(*node.cache);
+  Result<> applied;
+  for (std::uint64_t page = 0; applied; ++page)
+    applied = applier.apply(std::array{LoggedEdit{{PageId{page}, 0, false, runs}, Lsn(), Lsn(1)}});
+  EXPECT_TRUE(fails_with(applied, ErrorCode::kDiskFull));
 }
 
 TEST(Overlap, APageThatIsMendedWhileItsTornCopyIsWrittenStaysDirty) {
