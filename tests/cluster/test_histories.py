@@ -1,5 +1,6 @@
 """A copied shard, expiry and a wrong clock must not cost the shard its history."""
 
+import os
 import re
 import shutil
 import signal
@@ -28,7 +29,7 @@ def restored_ids(new_shard, repo, *words):
     return [row[0] for row in copy.sql("SELECT id FROM payments ORDER BY id")]
 
 
-def test_a_copy_of_the_shard_cannot_take_over_its_repository(new_shard, lone_node):
+def test_a_copy_of_the_shard_cannot_take_over_its_repository(new_shard, lone_node, folder, run_dir):
     original, copy = lone_node, new_shard("copy")
     repo = original.dir / "repo"
     original.sql(Payments.TABLE)
@@ -36,13 +37,15 @@ def test_a_copy_of_the_shard_cannot_take_over_its_repository(new_shard, lone_nod
     original.run("backup", "create")
     original.down()
     shutil.copytree(original.dir, copy.dir, ignore=shutil.ignore_patterns("repo"))
+    marks = str(shutil.copytree(run_dir, folder / "marks"))
+    elsewhere = os.environ | {"TIDELINE_RUN_DIR": marks, "TIDELINE_MARK_DIR": marks}
     original.run("cluster", "up")
     pay(original, 2)
     original.down()
 
-    copy.run("cluster", "up")
+    copy.run("cluster", "up", env=elsewhere)
     copy.down()
-    copy.run("cluster", "up")  # With the archive in sight, it would not lead.
+    copy.run("cluster", "up", env=elsewhere)  # With the archive in sight, it would not lead.
     (copy.dir / "repo").symlink_to(repo)
     pay(copy, 91)
     eventually("the copy reports it", lambda: "two histories" in " ".join(copy.status()["problems"]))
