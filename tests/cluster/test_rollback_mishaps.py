@@ -1,6 +1,7 @@
 """What else may happen while a rollback runs, or after its leader has died."""
 
 import os
+import shutil
 import subprocess
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import PROGRAM, Payments, eventually, tideline
 
+from tests.cluster.test_older_etcd import snapshot_etcd
 from tests.torture.links import Links
 
 ROLL_BACK = ("rollback", "n3", "--to-name", "good", "--yes")
@@ -61,6 +63,24 @@ def test_an_expiry_after_the_decision_keeps_the_targets_backup(steady_shard, new
     shard.run("cluster", "stop", "n3")
     shard.run("cluster", "start", "n3")
     check_a_restore(shard, new_shard)
+
+
+def test_a_leader_takes_an_older_etcd_for_no_damage_of_its_own(steady_shard):
+    shard = steady_shard
+    shard.run("pause")
+    snapshot_etcd(shard)
+    make_a_mistake(shard, "rollback.before_record=crash")
+    assert shard.heard(*ROLL_BACK).returncode == 1
+    for name in ("n3", "etcd"):
+        shard.run("cluster", "stop", name)
+    shutil.rmtree(shard.dir / "etcd")
+    (shard.dir / "snapshot").rename(shard.dir / "etcd")
+    for name in ("etcd", "n3"):
+        shard.run("cluster", "start", name, check=False)
+    eventually("n3 looks at its plan", lambda: "finishing a rollback" in (shard.dir / "n3.log").read_text())
+    assert shard.heard("recover-etcd").returncode == 0
+    eventually("a decision", lambda: shard.node("n3")["state"] in ("standby", "primary", "unusable"))
+    assert shard.node("n3")["state"] != "unusable"
 
 
 def test_a_leader_that_is_removed_meanwhile_decides_nothing(steady_shard):

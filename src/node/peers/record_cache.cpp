@@ -5,6 +5,15 @@
 #include "runtime/task.h"
 
 namespace tideline {
+namespace {
+
+// A node takes kCorrupt for damage on its own disk.
+Result<ShardRecord> blaming_etcd(Result<ShardRecord> record) {
+  if (!record && record.error().code == ErrorCode::kCorrupt) record.error().code = ErrorCode::kUnavailable;
+  return record;
+}
+
+}  // namespace
 
 RecordCache::RecordCache(const Config& config, std::string shard_id,
                          std::function<void(const ShardRecord&)> on_read)
@@ -37,7 +46,7 @@ Result<> RecordCache::check(const ShardRecord& record, std::uint64_t seen_before
         shard_id_, shard_, record.id);
   }
   if (record.generation < seen_before) {
-    return fail(ErrorCode::kCorrupt,
+    return fail(ErrorCode::kUnavailable,
                 "etcd's record of shard {} went back from generation {} to {}; run `tideline recover-etcd`",
                 shard_, seen_before, record.generation);
   }
@@ -60,7 +69,7 @@ Result<ShardRecord> RecordCache::note(Result<ShardRecord> record) {
 
 Result<ShardRecord> RecordCache::refresh(const std::stop_token& stop) {
   const std::uint64_t seen_before = generation();
-  auto record = store_.read(shard_, stop);
+  auto record = blaming_etcd(store_.read(shard_, stop));
   if (record) {
     if (auto checked = check(*record, seen_before); !checked) record = fail(checked.error());
   }
@@ -86,7 +95,7 @@ Result<ShardRecord> RecordCache::update(const std::function<Result<>(ShardRecord
     TRY(check(record, seen_before));
     return change(record);
   };
-  return note(store_.update(shard_, checked_change, stop));
+  return note(blaming_etcd(store_.update(shard_, checked_change, stop)));
 }
 
 std::vector<std::string> RecordCache::etcd_troubles(const std::stop_token& stop) {
