@@ -6,12 +6,14 @@
 
 **Cause.** Only the command checked that every member answers, once, and over the admin port.
 
-**Fix.** The standby that prepares asks every member too: for the plan, and again after it has staged its pages. It refuses while one neither answers nor has its machine end the connection.
+**Fix.** The command names the members that it saw serve. The standby that prepares must hear each of them: for the plan, and again after it has staged its pages.
+
+**Wrong guess.** At first it took a refused connection for a stopped node. A firewall or a tunnel that is down refuses too.
 
 **Sibling.** A standby whose own connections were cut still answered, and took the rollback's fence for an election's. That fence is now a request of its own, on which a standby closes its database.
 
 **Tests.** `test_a_rollback_refuses_while_a_standby_is_cut_off`, and `test_a_standby_that_can_call_nobody_stops_serving`.
 
-**Cost.** Three more rounds of questions. A member that freezes during the preparation now fails the rollback, which changes nothing.
+**Cost.** Three more rounds of questions. A member that freezes or stops during the preparation now fails the rollback, which changes nothing.
 
 **What stays.** A standby can be cut off just after that last look. It then answers from what it has, as any standby does that is cut off, and `status` names it.

@@ -292,6 +292,9 @@ Result<> roll_back_running(const RollbackFlags& flags) {
                   {"without", flags.losses.members},
                   {"accept_data_loss", flags.accept_data_loss},
                   {"dry_run", true}};
+  for (const NodeView& node : survey.nodes) {
+    if (node.serves()) request["serving"].push_back(node.member.name);
+  }
   // The leader asks the others itself.
   if (TRY(survey.require_answering(leader.name))->status.value("version", "").starts_with("0.4."))
     return fail(ErrorCode::kUnsupported,

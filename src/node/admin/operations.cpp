@@ -76,7 +76,7 @@ Result<Json> roll_back(Node& node, const Json& given, Stop stop) {
       .lost = names_in(given, "without"),
       .accept_data_loss = given.value("accept_data_loss", false),
       .dry_run = given.value("dry_run", false),
-      .hears_all = true};
+      .serving = names_in(given, "serving")};
   return json_of(TRY(node.roll_back(request, stop)));
 }
 

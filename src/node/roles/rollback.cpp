@@ -68,29 +68,19 @@ Result<> require_room_on_others(Links& links, const RollbackRequest& request, Ls
   });
 }
 
-// Any other failure comes from the member's own machine, or from a proxy that stands for it.
-bool may_be_cut_off(const Error& error) {
-  const auto is = [&](int code) { return error.message.ends_with(std::generic_category().message(code)); };
-  return error.code == ErrorCode::kTimeout || is(ETIMEDOUT) || is(EHOSTUNREACH) || is(ENETUNREACH);
-}
-
 // One that runs out of reach would go on showing the commits that are given up.
 Result<> require_all_in_reach(Links& links, const RollbackRequest& request, const std::stop_token& stop) {
-  if (!request.hears_all) return {};
   ShardRecord record = *links.records.known();
   std::erase_if(record.members, [&](const Member& member) {
-    return member.name == links.config.name || std::ranges::count(request.lost, member.name) > 0;
+    return member.name == links.config.name || std::ranges::count(request.serving, member.name) == 0;
   });
   const Canvass answers = links.peers->canvass(record.members, {.patience = kLongestSilence}, stop);
   if (stop.stop_requested()) return fail(ErrorCode::kStopped, "it was interrupted");
-  Names unheard = unheard_members(record, answers.reports);
-  std::erase_if(unheard, [&](const std::string& name) {
-    return answers.failures.contains(name) && !may_be_cut_off(answers.failures.at(name));
-  });
+  const Names unheard = unheard_members(record, answers.reports);
   if (unheard.empty()) return {};
   return fail(ErrorCode::kUnavailable,
               "{} does not answer {}, and would go on showing what is given up. Mend that link, or stop that "
-              "node. For one that is gone for good, pass --without",
+              "node, and retry",
               fmt::join(unheard, " or "), links.config.name);
 }
 

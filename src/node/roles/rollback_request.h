@@ -10,7 +10,7 @@ struct RollbackRequest {
   Names lost;                     // These members leave the shard.
   bool accept_data_loss = false;  // Even if the archive lacks some of what is given up.
   bool dry_run = false;
-  bool hears_all = false;  // It refuses while a member may run out of the leader's reach.
+  Names serving;  // The command saw these serve, so they must answer the leader too.
 };
 
 struct RollbackSummary {
