@@ -187,3 +187,30 @@ def test_a_parent_is_truncated_alone_if_its_childs_copy_is_later(lone_node, sour
     lone_node.sql("CREATE TABLE own (id int REFERENCES t)")
     sql(source, "TRUNCATE t, u")
     assert "cannot truncate" in outcome(lone_node, source)
+
+
+@pytest.mark.parametrize(
+    ("there", "here", "value"),
+    [
+        ("numeric[]", "numeric(5, 1)[]", "{1.55}"),
+        ("text", "varchar(3)", "ab    "),
+        ("text[]", "varchar(3)[]", '{"ab    "}'),
+    ],
+)
+def test_a_row_without_a_key_is_found_as_its_column_took_it(lone_node, source, there, here, value):
+    sql(source, f"CREATE TABLE t (v {there}); ALTER TABLE t REPLICA IDENTITY FULL")
+    sql(source, "CREATE PUBLICATION feed FOR TABLE t")
+    lone_node.sql(f"CREATE TABLE t (v {here})")
+    lone_node.sql(f"CREATE SUBSCRIPTION s CONNECTION $${source}$$ PUBLICATION feed WITH (copy_data = false)")
+    sql(source, f"INSERT INTO t VALUES ('{value}'); UPDATE t SET v = v; DELETE FROM t")
+    assert outcome(lone_node, source) == "caught up"
+    assert lone_node.sql("TABLE t") == []
+
+
+def test_a_value_that_its_column_refuses_does_not_pass_for_its_start(lone_node, source):
+    sql(source, "CREATE TABLE t (v text); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES ('abcd')")
+    sql(source, "CREATE PUBLICATION feed FOR TABLE t")
+    lone_node.sql("CREATE TABLE t (v varchar(3)); INSERT INTO t VALUES ('abc')")
+    lone_node.sql(f"CREATE SUBSCRIPTION s CONNECTION $${source}$$ PUBLICATION feed WITH (copy_data = false)")
+    sql(source, "DELETE FROM t")
+    assert "is missing" in outcome(lone_node, source)

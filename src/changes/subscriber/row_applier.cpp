@@ -98,6 +98,17 @@ std::string rounding_of(const sql::Table& table, const std::string& name) {
   return type.starts_with("char") || type.starts_with("bit") ? "" : "::" + type;
 }
 
+// A column with a longest length cuts spaces off a longer value. A cast cuts anything, so the rest must be
+// equal.
+std::string test_after_cutting(const sql::Table& table, const std::string& name, std::size_t parameter) {
+  const auto column = table.find_column(name);
+  const std::string type = column ? sql::type_name(table.columns[*column].type) : "";
+  if (!type.starts_with("character varying(")) return {};
+  return fmt::format(
+      "{0} = ${1}::{2} AND translate(concat({0}), '{3}', '') = translate(concat(${1}), '{3}', '')",
+      quoted_list({&name, 1}), parameter, type, type.ends_with("[]") ? " \"" : " ");
+}
+
 // A missing column is for the statement to report.
 sql::Representation representation_of(const sql::Table& table, const std::string& name) {
   const auto column = table.find_column(name);
@@ -240,6 +251,10 @@ std::string RowApplier::condition_for(const Target& target, const RowChange& cha
     tests.push_back(fmt::format("{} = {}", column, value));
     if (match == Match::kIdentical && target.spelled.contains(at))
       tests.back() += fmt::format(" AND concat({}) = concat({})", column, value);
+    if (match != Match::kCut) continue;
+    if (std::string test = test_after_cutting(*target.table, target.remote.columns[at], parameters_before);
+        !test.empty())
+      tests.back() = std::move(test);
   }
   if (tests.empty() || tests.size() < target.key_for(match).size()) {
     throw SqlError(sql::sqlstate::kNotInPrerequisiteState,
@@ -305,6 +320,10 @@ void RowApplier::apply(const RowChange& change, Lsn commit) {
     if (leaf_keys.empty()) {
       if (!target.spelled.empty() && write(target, change, Match::kIdentical)) return;
       if (write(target, change, Match::kEqual)) return;
+      const auto cuts = [&](std::size_t at) {
+        return !test_after_cutting(*target.table, target.remote.columns[at], 1).empty();
+      };
+      if (std::ranges::any_of(target.key, cuts) && write(target, change, Match::kCut)) return;
     } else {
       require_unambiguous(target, change, leaf_keys);
       for (const Key& key : leaf_keys) {
