@@ -34,8 +34,34 @@ All ran on `365a9121`.
 
 | What | Seeds | Failed |
 |---|--:|---|
-| The SQL generators, two half hours side by side | 20 | Two tests: [a failed write returned rows](bugs/a-failed-write-returned-rows.md), and PostgreSQL [locks a parent at a second update](../docs/schema-changes.md). The second difference stays |
+| The SQL generators, two half hours side by side | 20 | Two tests: [a failed write returned rows](bugs/a-failed-write-returned-rows.md), and PostgreSQL [locks a parent at a second update](bugs/a-second-update-did-not-hold-the-parent.md). Both are fixed, and those seeds of the second pass |
 | The simulation: usual acts, rivals, on demand | 174, 511, 258 | None. A run of rollbacks was stopped to free the machine, and gave no result |
+
+### An hour of the SQL generators
+
+Two processes ran seeds 50000 to 50023 and 51000 to 51023, three at a time, for 64 minutes. They began on `9862575e`, and took up each later fix of SQL as it was built.
+Eleven of the sixteen runs were clean, so this was not an hour without a difference.
+
+| Seeds from | Difference | Outcome |
+|--:|---|---|
+| 50000, 51021 | [`to_date` at its limits](bugs/to-date-differed-at-its-limits.md) | Fixed |
+| 51009 | [A trigger's calls before `40001`](bugs/a-cascade-failed-before-its-childs-trigger.md) | Fixed |
+| 51018 | The same count, by reading because [a removed key](bugs/removed-key-at-repeatable-read.md) failed the statement one row sooner | Open |
+| 51018 | [`timestamptz(x, 3)`](bugs/a-type-called-with-a-precision.md) | Open |
+| 50000, 51000 | The test of untyped operands did not run, since the copy of the tests lacked the sources | No result |
+
+### Fuzzing
+
+The project has no fuzzer of bodies, so a script that was not kept mutated the bodies, JSON paths and patterns of the written cases. It sent them to `9862575e` under the address and undefined-behaviour sanitizers, for 24 minutes.
+It had no feedback from coverage, and looked only for a lost session or an internal error. There was none.
+
+| Kind | Sent | Ran without error |
+|---|--:|--:|
+| Bodies in PL/pgSQL | 85,000 | 1,400 |
+| JSON paths | 86,000 | 20,000 |
+| Patterns | 86,000 | 55,000 |
+
+The leak checker found about 200 blocks of one byte in each run of four minutes, from `pg_query_raw_parse`. By reading, that library loses one when a body names an unknown condition. It was not mended.
 
 ## Tests that failed on the way
 

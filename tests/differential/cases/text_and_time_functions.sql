@@ -39,3 +39,4 @@ INSERT INTO dated VALUES ('2024-01-02 03:04+00', '2024-01-02', 'a-b')
 SELECT note FROM dated WHERE translate(note, '-', '') = 'ab' AND date_part('year', day) = 2024
 DROP TABLE dated
 SELECT to_date('1st 24486237+00', 'FMMMth J7OF')
+SELECT to_date('2 45008320', 'J CC')

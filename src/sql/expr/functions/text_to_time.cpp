@@ -271,6 +271,7 @@ std::optional<std::int64_t> year_of(Given& given) {
 
 std::int64_t date_of(Given& given, std::string_view text) {
   const std::optional<std::int64_t> year = year_of(given);
+  if (!std::in_range<std::int32_t>(year.value_or(0))) throw out_of_range(text);
   CivilDate date{year.value_or(0), 1, 1};
   bool is_whole = false;
   const auto take_date = [&](std::int64_t day) { date = CivilDate::of(day), is_whole = true; };
