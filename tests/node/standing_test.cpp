@@ -51,6 +51,18 @@ TEST(Standing, AnOrderIsAnsweredWhenTheNodeStops) {
   EXPECT_FALSE(standing.begin_turn());
 }
 
+TEST(Standing, AnAcceptedLossEndsACampaignButNotAReign) {
+  Standing standing("n2", [](NodeReport&) {});
+  const Turn turn = *standing.begin_turn();
+  standing.set_activity(Standing::Activity::kLeading);
+  EXPECT_TRUE(fails_with(standing.order(Mandate::kAcceptDataLoss), ErrorCode::kConflict));
+  standing.set_activity(Standing::Activity::kCampaigning);
+  EXPECT_TRUE(fails_with(standing.order(Mandate::kTakeOver), ErrorCode::kConflict));
+  EXPECT_FALSE(turn.stop.stop_requested());
+  EXPECT_TRUE(standing.order(Mandate::kAcceptDataLoss));
+  EXPECT_TRUE(turn.stop.stop_requested());
+}
+
 TEST(Lender, WithdrawingRecallsLoansAndWaitsForThem) {
   int item = 0;
   Lender<int> lender;

@@ -82,9 +82,9 @@ Result<Promise<Result<>>> Standing::order(Mandate mandate, const Losses& losses)
   // One that cannot rule out a rival may be the only node left to take the order.
   if (view_.state == NodeState::kPrimary && mandate != Mandate::kAcceptDataLoss)
     return fail(ErrorCode::kInvalid, "{} is already the primary", name_);
-  // It may be waiting for the very member or repository that is now declared lost.
-  const bool starts_over = !losses.members.empty() || (view_.activity == Activity::kCampaigning &&
-                                                       (losses.repository || losses.second_repository));
+  // It may be waiting for the very thing that is now given up.
+  const bool gives_up = mandate == Mandate::kAcceptDataLoss || losses.repository || losses.second_repository;
+  const bool starts_over = !losses.members.empty() || (view_.activity == Activity::kCampaigning && gives_up);
   if ((is_leading(view_.activity) && !starts_over) || order_)
     return fail(ErrorCode::kConflict, "{} is already campaigning", name_);
   order_ = std::make_shared<Order>(mandate, losses);
