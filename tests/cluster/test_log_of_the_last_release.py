@@ -149,3 +149,26 @@ def test_salvage_doubts_a_key_that_came_and_went(old, folder):
     old.sql("DELETE FROM t")
     assert doubts("good") == ["cards", "t"]
     assert doubts("upgraded") == []
+
+
+def test_salvage_doubts_a_key_that_the_mistake_itself_made(old, folder):
+    def doubts(schema, commit):
+        words = ("--into", schema, "--work-dir", folder, "--port", free_ports(), "--json")
+        done = old.run("salvage", "t", "--before-commit", commit["lsn"], *words, check=False)
+        assert done.stdout, done.stderr
+        found = json.loads(done.stdout)["doubts"]
+        assert done.returncode == bool(found)
+        return [doubt.split()[0] for doubt in found]
+
+    old.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)")
+    old.sql("CREATE TABLE cards AS TABLE t")
+    old.run("backup", "create")
+    old.sql("DELETE FROM t WHERE id = 1")
+    old.sql("""ALTER TABLE cards ADD CONSTRAINT brief FOREIGN KEY (id) REFERENCES t
+        ON DELETE CASCADE NOT VALID;
+        DELETE FROM t WHERE id = 2; ALTER TABLE cards DROP CONSTRAINT brief""")
+    upgrade(old)
+    old.await_archive()
+    plain, migration = old.json("log", "--table", "t", "--limit", 2)
+    assert doubts("migrated", migration) == ["cards", "t"]
+    assert doubts("plain", plain) == []

@@ -1,6 +1,7 @@
 // Finds the rows that one session sees and another lacks, and copies them into a new schema of the second.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "cli/salvage/sql_connection.h"
@@ -13,8 +14,9 @@ struct LossSearch {
   std::string schema;     // To create.
   // By the present's node, where no row deleted since has then left without trace.
   bool past_is_held = false;
-  bool same_history = true;          // Else the past may be one that a rollback gave up.
-  bool just_before_mistake = false;  // So the past has the foreign keys that the mistake followed.
+  bool same_history = true;  // Else the past may be one that a rollback gave up.
+  // Whether the past has the foreign keys that the mistake followed. Empty unless its commit was named.
+  std::function<bool()> past_has_its_keys;
 };
 
 struct SalvagedTable {
