@@ -5,7 +5,7 @@
 | Form | Cause | Fix |
 |---|---|---|
 | `array_agg(f() ORDER BY f())` | The key was evaluated by itself, so the rows were sorted by other values than they show | A key that repeats an argument takes its value |
-| `(ROW(f(), g())::t).*` | Each field built the whole row | Folding takes the field out of a volatile row |
+| `(ROW(f(), g())::t).*` | Each field built the whole row | Folding takes the field out of a volatile row, also of one that is inside another |
 
 **Test.** `tests/differential/cases/repeated_effects.sql`.
 

@@ -138,7 +138,8 @@ bool is_cheap(const Expr& node) {
 // A field of ROW(...) needs no other field, whose effects would otherwise repeat. Null for anything else.
 ExprPtr field_of_made_row(const Expr& node) {
   if (node.volatility != Volatility::kVolatile || function_name(node) != kSelectField) return nullptr;
-  const Expr& row = *node.args[0];
+  const ExprPtr inner = field_of_made_row(*node.args[0]);
+  const Expr& row = inner ? *inner : *node.args[0];
   const std::size_t place = 2 * std::size_t{node.index} + 1;
   const bool is_there = function_name(row) == kMakeRow && place < row.args.size();
   return is_there && row.args[place]->type.id == node.type.id ? row.args[place] : nullptr;

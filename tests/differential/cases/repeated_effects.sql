@@ -8,5 +8,7 @@ SELECT nextval('drawn')
 SELECT (ROW(draw(), draw())::pair).*
 SELECT (ROW(draw(), draw())::pair).b
 SELECT (ROW(draw(), n)).* FROM items
+CREATE TYPE nest AS (inside pair, n bigint)
+SELECT ((ROW(ROW(draw(), draw()), draw())::nest).inside).*
 SELECT nextval('drawn')
 DROP SCHEMA once CASCADE; RESET search_path
