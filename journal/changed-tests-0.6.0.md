@@ -33,7 +33,7 @@ The expected failures named here are in `tests/known_issues/`. Each passes on 0.
 | `test_an_update_that_waited_keeps_*`, and the issue of effects in joins | Dropped as [no bugs](bugs/conditions-on-other-rows.md) | Both hold, since PostgreSQL's own answer follows its plan. For 25 of 2,500 joins no plan of its own drew as often, and only its manual excuses those |
 | `test_a_timeout_ends_a_cast_to_jsonb` | `LongCallTest.*` count checks in place of time | As strict for the conversion, but with no real session. By hand, a timeout at half of a `jsonb_agg` ended it on time only with the fix |
 | `MemoryTest.RefusesEachKindOfLargeStatement` | Its sixty windows differ | As strict. Equal ones are now computed once, so they no longer test the limit |
-| The same test | Its sixty calls of `unnest` differ | As strict, by its author. Equal ones now run once, as in PostgreSQL |
+| The same test | Its sixty calls of `unnest` differ | As strict. Each still gives the same large value. Equal ones now run once, as in PostgreSQL |
 | `test_a_damaged_mark_vouches_for_nothing` | Gives the operator's word after removing the mark | Stricter: the node must now ask, and must still have the payment. The operator takes two steps in place of one |
 | `test_a_single_node_restarts_though_the_disk_of_its_mark_is_full` | Its second half stops the node cleanly | As strict about the full disk: the first half still crashes, and the second still waits for room. **The product does less:** after a crash without its mark, a node waits [on purpose](bugs/a-missing-mark-passed-for-none.md) |
 | `test_damage_before_the_last_flush_is_noticed_after_a_reboot`, `test_a_single_node_notices_damage_to_its_last_flush` | Give the operator's word if asked | As strict: the wait for the marks cannot pass them, only damage can. The first one's failure was reproduced with a pause of 2 or 4 s after the payment. The log then opens whole, the node asks for the word, and only then finds a damaged page. Without a pause it found the damage at once, in 12 of 12 runs |
@@ -56,6 +56,10 @@ record after the snapshot, so the standbys saw for themselves that etcd went bac
 | `test_so_does_one_that_loses_*`, `test_a_first_copy_ends_though_*` | One more case | Stricter |
 | Former expected failures of copies, partitions' keys, publishers, salvage, clocks and the past | Moved to `tests/cluster` | As strict or stricter |
 | `test_an_owner_publishes_several_busy_tables` | New, and expected to fail | Its writers could by chance all be idle. Their transactions now overlap |
+| The same test, read again | One thread, whose transactions overlap | As strict, and it cannot pass by chance, since some table always has an open writer. It asks more than before: a fix that made writers queue would hold up that thread too |
+| `test_the_work_of_a_sliding_frame_is_linear` | Four times the rows | As strict: the ratio of the sizes and the bound are the same. It took 30 s on a crowded machine |
+| `test_under_a_primary_of_the_last_release_a_written_row_is_doubtful` | Expects a doubt for a position, and exit 0 only with `--before-commit` | The same rows are checked, and the old exit code is kept in the second call. **The product does less:** under 0.5.0 it no longer vouches for a position, since [it could not know](bugs/salvage-missed-a-key-that-came-and-went.md) |
+| Expected failures for nested rows, `SET CONSTRAINTS`, a build beside `VACUUM FULL`, a stable function's `pg_class`, and salvage's sequences and keys | Became tests that must pass | As strict. The build now meets `REINDEX` and a change of type at a fixed moment, where it met `VACUUM FULL` by chance. Nested rows of 0.5.0's types stay an expected failure |
 
 ## The later fixes to repositories
 
