@@ -10,4 +10,4 @@
 
 **Test.** `test_a_single_nodes_mark_outlives_its_clean_stop`. `test_a_single_node_waits_while_it_cannot_keep_its_position` had demanded that both marks go, and now demands that exactly the one on disk stays.
 
-**Cost.** One small file stays in the folder of marks after the last stop of a shard.
+**Cost.** One small file stays in the folder of marks after the last stop of a shard. An older copy of a single node now waits on the original's machine after a clean stop too, so two tests give their copies other folders of marks.

@@ -94,15 +94,17 @@ def test_a_restored_shard_has_one_copy_and_no_backup(lone_node, new_shard, watch
     monitor.expect_no("SingleCopy", "Only n1 holds")
 
 
-def test_a_copy_of_the_shard_uses_its_repository(lone_node, new_shard, watch):
+def test_a_copy_of_the_shard_uses_its_repository(lone_node, new_shard, watch, folder, run_dir):
     copy = new_shard("copy")
     lone_node.down()
     shutil.copytree(lone_node.dir, copy.dir, ignore=shutil.ignore_patterns("repo"))
     (copy.dir / "repo").symlink_to(copy.dir / "mount/repo")
+    marks = str(shutil.copytree(run_dir, folder / "marks"))
+    elsewhere = {"TIDELINE_RUN_DIR": marks, "TIDELINE_MARK_DIR": marks}
     lone_node.run("cluster", "up")
     lone_node.sql(Payments.TABLE)
     lone_node.down()
-    copy.run("cluster", "up")  # With the archive in sight, it would not lead.
+    copy.run("cluster", "up", env=elsewhere)  # With the archive in sight, it would not lead.
     (copy.dir / "mount").symlink_to(lone_node.dir)
     copy.sql(Payments.TABLE)
     eventually("the copy reports it", lambda: "two histories" in copy.run("status").stdout)
