@@ -10,10 +10,12 @@
 
 **Wrong guess.** At first it took a refused connection for a stopped node. A firewall or a tunnel that is down refuses too.
 
+Asking only those that served then missed one that started during the command, as the check of this fix showed. So the others must answer too, or refuse the connection.
+
 **Sibling.** A standby whose own connections were cut still answered, and took the rollback's fence for an election's. That fence is now a request of its own, on which a standby closes its database.
 
 **Tests.** `test_a_rollback_refuses_while_a_standby_is_cut_off`, and `test_a_standby_that_can_call_nobody_stops_serving`.
 
 **Cost.** Three more rounds of questions. A member that freezes or stops during the preparation now fails the rollback, which changes nothing.
 
-**What stays.** A standby can be cut off just after that last look. It then answers from what it has, as any standby does that is cut off, and `status` names it.
+**What stays.** A standby can be cut off just after that last look. Or it starts during the command, and a firewall then refuses its connections. It then answers from what it has, as any standby does that is cut off, and `status` names it.

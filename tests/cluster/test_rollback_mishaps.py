@@ -158,8 +158,8 @@ def test_a_standby_that_cannot_read_etcd_stops_serving(steady_shard, crosses_a_s
     assert shard.sql(PAID, node="n2") == [(1,)]
 
 
-@pytest.mark.parametrize("loudly", [False, True])
-def test_a_rollback_refuses_while_a_standby_is_cut_off(steady_shard, loudly):
+@pytest.mark.parametrize(("loudly", "was_stopped"), [(False, False), (True, False), (False, True)])
+def test_a_rollback_refuses_while_a_standby_is_cut_off(steady_shard, loudly, was_stopped):
     shard, links = steady_shard, Links()
     make_a_mistake(shard)
     host, port = shard.node("n2")["peer_address"].split(":")
@@ -167,6 +167,8 @@ def test_a_rollback_refuses_while_a_standby_is_cut_off(steady_shard, loudly):
     shard.run("cluster", "stop", "n3")
     shard.run("cluster", "start", "n3", "--set", f"peer_routes=n2={route}")
     shard.await_state("n3", "standby")
+    if was_stopped:  # For all that n3 can see, it has started since the command looked.
+        shard.run("cluster", "stop", "n2")
     links.cut([("n3", "n2")], loudly=loudly)
     eventually("a refusal", lambda: "n2 does not answer n3" in shard.refusal(*ROLL_BACK))
     links.heal(deliver_late=False)

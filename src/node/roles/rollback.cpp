@@ -68,15 +68,26 @@ Result<> require_room_on_others(Links& links, const RollbackRequest& request, Ls
   });
 }
 
+bool is_silence(const Error& error) {
+  const auto is = [&](int code) { return error.message.ends_with(std::generic_category().message(code)); };
+  return error.code == ErrorCode::kTimeout || is(ETIMEDOUT) || is(EHOSTUNREACH) || is(ENETUNREACH);
+}
+
 // One that runs out of reach would go on showing the commits that are given up.
 Result<> require_all_in_reach(Links& links, const RollbackRequest& request, const std::stop_token& stop) {
+  if (request.serving.empty()) return {};
   ShardRecord record = *links.records.known();
   std::erase_if(record.members, [&](const Member& member) {
-    return member.name == links.config.name || std::ranges::count(request.serving, member.name) == 0;
+    return member.name == links.config.name || std::ranges::count(request.lost, member.name) > 0;
   });
   const Canvass answers = links.peers->canvass(record.members, {.patience = kLongestSilence}, stop);
   if (stop.stop_requested()) return fail(ErrorCode::kStopped, "it was interrupted");
-  const Names unheard = unheard_members(record, answers.reports);
+  Names unheard = unheard_members(record, answers.reports);
+  // One that did not serve may have begun to since, unless its machine ends the connection.
+  std::erase_if(unheard, [&](const std::string& name) {
+    return std::ranges::count(request.serving, name) == 0 && answers.failures.contains(name) &&
+           !is_silence(answers.failures.at(name));
+  });
   if (unheard.empty()) return {};
   return fail(ErrorCode::kUnavailable,
               "{} does not answer {}, and would go on showing what is given up. Mend that link, or stop that "
