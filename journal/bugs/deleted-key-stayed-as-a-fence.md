@@ -24,7 +24,7 @@ That fix gave the move up in five ways, which were found by reading and then sho
 | A change of a neighbour during the move | The move was tried once | It is tried again | `TreeTest.AFenceMovesThoughItsLeafIsMergedMeanwhile` |
 | The leaf was empty, and its neighbour too full for a longer fence | Neither a move nor a merge was possible | The neighbour is split | `TreeTest.NoEmptyLeafStaysBetweenFullNeighbours` |
 
-**Cost.** Clean-up waits while it cannot read a leaf's neighbour, as it does for the leaf itself.
+**Cost.** Clean-up waited while it could not read a leaf's neighbour. That [was a bug](an-absent-neighbour-stopped-all-clean-up.md), and it now postpones that leaf.
 
-**Still open.** A fence stays if that split finds the disk full, or if it spans over seven levels, since one record cannot hold all its nodes. Only keys that share most of 1,000 bytes or more make so tall a tree.
+**Still open.** A fence stays if that split finds the disk full, if a postponed leaf is forgotten, or if it spans over seven levels, since one record cannot hold all its nodes. Only keys that share most of 1,000 bytes or more make so tall a tree.
 `test_a_deleted_key_leaves_the_backups_of_a_tall_tree` shows the second, and is expected to fail.

@@ -97,6 +97,7 @@ Result<bool> Tree::merge_children(Space& space, ReadNode parent, ByteView key, b
   if (second == 0 || second == parent.node().count()) return false;
   const std::array pages = {parent.node().child(second - 1), parent.node().child(second)};
   parent.latch.release();
+  TRY(fault_point("tree.merge.before_read"));
   const PagePin left_pin = TRY(cache_.pin(page_id(pages[0])));
   const PagePin right_pin = TRY(cache_.pin(page_id(pages[1])));
   const PagePin left_map = TRY(cache_.pin(Space::map_of(pages[0])));

@@ -14,6 +14,7 @@ constexpr Duration kWipeInterval = 5s;
 constexpr Duration kShortestPause = 10ms;
 constexpr Duration kLongestPause = 320ms;
 constexpr Duration kWarningInterval = 30s;
+constexpr Duration kTidyingPause = 1min;
 // What a round achieves outlasts a restart only once it ends.
 constexpr std::size_t kPagesPerRound = 1024;
 constexpr std::size_t kChoresPerRound = 8192;  // Writers may be waiting for its end.
@@ -92,11 +93,20 @@ Result<bool> Cleaner::run_round() {
     if (lane.settling.at != lane.end) first_unsettled = std::min(first_unsettled, lane.settling.first_left());
     if (lane.deciding.at != lane.end) first_undecided = std::min(first_undecided, lane.deciding.first_left());
   }
-  TRY(sweeper_.finish());
+  TRY(sweeper_.leave_leaf());
   TRY(announce(first_unsettled, first_undecided));
   TRY(free_spent_pages());
   TRY(followed);
+  TRY(tidy_postponed_leaves());
   return progressed_;
+}
+
+// An attempt may wait long for a repository, so after two failures it is made only now and then.
+Result<> Cleaner::tidy_postponed_leaves() {
+  if (now() < next_tidying_) return {};
+  const Result<> done = sweeper_.finish();
+  if (std::exchange(tidying_failed_, !done) && !done) next_tidying_ = now() + kTidyingPause;
+  return done;
 }
 
 Lsn Cleaner::choose_horizon() {
@@ -231,7 +241,7 @@ Result<> Cleaner::free_if_due(const Progress& progress, const RecordBatch::Entry
     to_free_.push_back({entry.at.offset, serial_of(tree), record.page});
     return {};
   }
-  TRY(sweeper_.finish());
+  TRY(sweeper_.leave_leaf());
   primary_.sequences.forget(tree);
   return Tree(database_.cache, tree).destroy(*primary_.space);
 }

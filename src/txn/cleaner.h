@@ -77,6 +77,7 @@ class Cleaner {
   Result<> announce(TransactionId first_unsettled, TransactionId first_undecided);
   Result<> free_spent_pages();
   Result<> wipe_settled(LaneState& lane);
+  Result<> tidy_postponed_leaves();
 
   Database::Parts& database_;
   Primary& primary_;
@@ -102,6 +103,8 @@ class Cleaner {
   std::vector<PageToFree> to_free_;
   RecordBatch batch_;
   RowSweeper sweeper_;
+  bool tidying_failed_ = false;
+  Instant next_tidying_;
   SpaceReturn space_return_;
 
   Task thread_;

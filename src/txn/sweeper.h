@@ -21,7 +21,8 @@ class RowSweeper {
   // `horizon` must have been logged. A leaf that is visited also loses the tombstones of all writers below
   // `ended`, which must have committed behind the horizon.
   [[nodiscard]] Result<> sweep(Lsn horizon, TransactionId settled, TransactionId ended);
-  // Call at the end, and before a tree is destroyed.
+  // As RowRemover's.
+  [[nodiscard]] Result<> leave_leaf() { return remover_.leave_leaf(); }
   [[nodiscard]] Result<> finish() { return remover_.finish(); }
 
  private:

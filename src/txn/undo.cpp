@@ -1,6 +1,19 @@
 #include "txn/undo.h"
 
+#include <algorithm>
+
 namespace tideline::txn {
+namespace {
+
+constexpr std::size_t kMostPostponed = 4096;
+
+// That can last, as when a restore on demand cannot fetch it.
+bool is_for_lack_of_a_page(const Error& error) {
+  return error.code == ErrorCode::kIo || error.code == ErrorCode::kCorrupt ||
+         error.code == ErrorCode::kDiskFull;
+}
+
+}  // namespace
 
 Result<WriteNode> RowRemover::find(TreeId tree, ByteView key) {
   while (true) {
@@ -13,24 +26,47 @@ Result<WriteNode> RowRemover::find(TreeId tree, ByteView key) {
       return leaf;
     }
     leaf->latch.release();
-    TRY(finish());
+    TRY(leave_leaf());
   }
 }
 
+Result<> RowRemover::leave_leaf() {
+  const Result<> done = tidy_last_leaf();
+  if (done || !is_for_lack_of_a_page(done.error())) return done;
+  untidy_ = false;
+  unreported_ = done;
+  UntidyLeaf leaf{tree_, removed_key_, low_fence_};
+  if (postponed_.size() < kMostPostponed && std::ranges::count(postponed_, leaf) == 0)
+    postponed_.push_back(std::move(leaf));
+  return {};
+}
+
 Result<> RowRemover::finish() {
+  TRY(tidy_last_leaf());
+  TRY(std::exchange(unreported_, {}));
+  for (; !postponed_.empty(); postponed_.pop_back()) {
+    // To the end first, so that one that keeps failing does not hold the others up.
+    std::ranges::rotate(postponed_, postponed_.begin() + 1);
+    const UntidyLeaf& leaf = postponed_.back();
+    if (TRY(Tree(space_.cache(), leaf.tree).exists())) TRY(tidy(leaf.tree, leaf.removed_key, leaf.low_fence));
+  }
+  return {};
+}
+
+Result<> RowRemover::tidy_last_leaf() {
   leaf_ = 0;
-  if (!untidy_) return {};
-  const Result<> done = tidy();
-  untidy_ = !done && done.error().code != ErrorCode::kNotFound;
-  return done;
+  if (untidy_) TRY(tidy(tree_, removed_key_, low_fence_));
+  untidy_ = false;
+  return {};
 }
 
 // A merge can give the leaf its neighbour's fence.
-Result<> RowRemover::tidy() {
-  const Tree tree(space_.cache(), tree_);
-  TRY(tree.shrink(space_, removed_key_));
-  TRY(tree.move_stale_boundary(low_fence_));
-  return tree.move_stale_boundary(removed_key_);
+Result<> RowRemover::tidy(TreeId id, ByteView removed_key, ByteView low_fence) {
+  const Tree tree(space_.cache(), id);
+  Result<> done = tree.shrink(space_, removed_key);
+  if (done) done = tree.move_stale_boundary(low_fence);
+  if (done) done = tree.move_stale_boundary(removed_key);
+  return done || done.error().code == ErrorCode::kNotFound ? Result<>() : done;
 }
 
 Result<> RowRemover::take_back(Bytes& stored, std::uint64_t keep, const RowRecord* known,

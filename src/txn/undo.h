@@ -2,6 +2,8 @@
 // and lets a transaction's status be forgotten.
 #pragma once
 
+#include <deque>
+
 #include "tree/tree.h"
 #include "txn/versions.h"
 
@@ -25,13 +27,24 @@ class RowRemover {
     if (leaf.latch) erase_from(leaf, key, edit);
     return {};
   }
-  // Call at the end, and before a tree is destroyed. After a failure, the next call tries again.
+  // Tidies the last leaf, or postpones that if a page cannot be had. Call it before a tree is destroyed.
+  [[nodiscard]] Result<> leave_leaf();
+  // Tidies the last leaf, and gives the failure for which one was postponed meanwhile. Without one, it tidies
+  // those that were postponed earlier. After a failure, the next call tries again.
   [[nodiscard]] Result<> finish();
 
  private:
+  struct UntidyLeaf {
+    TreeId tree;
+    Bytes removed_key;
+    Bytes low_fence;
+    bool operator==(const UntidyLeaf&) const = default;
+  };
+
   // Without a latch if the tree is gone.
   Result<WriteNode> find(TreeId tree, ByteView key);
-  Result<> tidy();
+  Result<> tidy(TreeId id, ByteView removed_key, ByteView low_fence);
+  Result<> tidy_last_leaf();
   // Undoes in a copy what undo() will, so that the leaf changes once. Leaves it empty if the row is to go.
   Result<> take_back(Bytes& stored, std::uint64_t keep, const RowRecord* known, VersionRef known_at);
   template <class Edit>
@@ -53,6 +66,8 @@ class RowRemover {
   bool untidy_ = false;
   Bytes removed_key_;  // One of that leaf's.
   Bytes low_fence_;    // That leaf's. A split may part it from that key.
+  std::deque<UntidyLeaf> postponed_;
+  Result<> unreported_;  // Why one was postponed since the last finish().
   Bytes record_;
   Bytes stored_;
 };

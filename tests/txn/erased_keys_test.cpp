@@ -104,5 +104,43 @@ TEST_F(ErasedKeys, LeaveTheFencesThoughAMergeFails) {
   EXPECT_EQ(std::ranges::count(fences(), fence), 0);
 }
 
+Result<> unreadable() { return fail(ErrorCode::kIo, "it cannot be fetched"); }
+
+TEST_F(ErasedKeys, HoldNoOtherCleanUpUpWhileTheirNeighboursCannotBeRead) {
+  Client client(node);
+  const auto write_large_value = [&](int turn) {
+    must(client.set(table, "a", Bytes(40'000, static_cast<char>(turn))));
+  };
+  fill(client, "a");
+  write_large_value(0);
+  client.commit();
+  node.clean_up();
+  const std::uint64_t before = node.used_pages();
+  const ArmedFault failing("tree.merge.before_read", unreadable);
+  for (std::size_t row = 0; row < 1000; ++row) must(client.erase(table, key_of(row, 'a')));
+  client.commit();
+  for (int turn = 1; turn <= 20; ++turn) {
+    write_large_value(turn);
+    ASSERT_TRUE(node.storage.log->saved().wait(must(client.txn.commit())));
+    (void)node.database->clean_up();
+  }
+  constexpr std::uint64_t kPagesOfATurn = 5;
+  EXPECT_LE(node.used_pages(), before + 3 * kPagesOfATurn);
+}
+
+TEST_F(ErasedKeys, HaveTheirLeavesMergedOnceTheNeighboursCanBeRead) {
+  Client client(node);
+  fill(client, "a");
+  client.commit();
+  for (std::size_t row = 0; row < 1000; ++row) must(client.erase(table, key_of(row, 'a')));
+  ASSERT_TRUE(node.storage.log->saved().wait(must(client.txn.commit())));
+  {
+    const ArmedFault failing("tree.merge.before_read", unreadable);
+    EXPECT_TRUE(fails_with(node.database->clean_up(), ErrorCode::kIo));
+  }
+  node.clean_up();
+  EXPECT_EQ(node.used_pages(), 1);
+}
+
 }  // namespace
 }  // namespace tideline::txn
