@@ -214,6 +214,8 @@ void Restores::check() {
 
   // One that is pinned after a boot may outlive the log, and then promises only its end mark.
   for (const repo::BackupInfo& pinned : overview.backups) {
+    if (pinned.outlives_log && pinned.timeline == overview.history.newest())
+      broken("wrong restore", "{} has lost its later log, though no boot came after it", pinned.id);
     if (pinned.outlives_log && pinned.end >= has_tables_)
       restore({.lsn = pinned.end, .backup = pinned.id}, "the end mark of " + pinned.id);
   }
