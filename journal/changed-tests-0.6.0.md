@@ -90,3 +90,14 @@ The arguments that no reader can tell a lone old copy, a forged plain finding or
 
 The two runs that show why [a forgotten change of members](bugs/a-forgotten-change-of-members.md) must cost a wait, a refusal or a write hold, by reading.
 So do those of [sound shards that look old](bugs/sound-shards-that-look-old.md).
+
+## The last fixes to storage and repositories
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Restores::check` of the simulation | A backup that outlives the log is restored to its end mark, and not to the archive's end | The old demand was wrong for a pinned backup. **The new one excused any other too, and is mended.** How far a pinned backup's log reaches is left to `test_a_pinned_backup_restores_with_its_pinned_log` |
+| `test_a_returning_node_stays_within_redo_distance` | Was an expected failure | The same assertion |
+| `test_so_it_is_behind_an_edit_of_the_last_release` | Was an expected failure, and now demands an error | Stricter |
+| `test_a_forced_failover_that_could_not_read_*`, `test_a_forced_failover_of_a_copy_claims_nothing` | Hide all chunks of a payment; wait for a stored count | As strict. Both were new |
+
+The new tests of catching up, stale blocks, forced failovers, missed rollbacks and backups during a restore on demand passed nine runs of nine on a loaded machine.

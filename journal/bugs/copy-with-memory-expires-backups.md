@@ -19,3 +19,5 @@ Each pin holds all that is left from before it, and any restart may be the one t
 | Notice that the wall clock has jumped against the machine's uptime | A copy that runs at once, or whose hypervisor moves both clocks, shows no jump |
 
 **Test.** `test_a_copy_of_machines_with_their_memory_leaves_the_originals_backups`, which is expected to fail.
+
+**A second reading.** The two runs are alike for as long as the original stays off, which is all that the known issue claims.

@@ -14,3 +14,5 @@ The manual promises that archiving goes on after the first. So it goes on after 
 That leaves saved writes without a copy in the repository just after a disaster, to guard against a claim that removes nothing. So the change was taken back.
 
 **Test.** `test_a_forced_failover_of_a_copy_claims_nothing`, which is expected to fail.
+
+**A second reading.** The two runs are alike while the original writes nothing. Both must have lost the log that only the repository has, since the command gives that up.

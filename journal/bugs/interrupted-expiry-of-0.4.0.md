@@ -10,3 +10,5 @@
 Marks, cut, plans, pieces and log are the same in both places. Verification must fail in the second, and so does in the first. To go by the mark wherever log is missing would turn this false alarm into a loss that nobody is told of.
 
 **Test.** `test_an_interrupted_expiry_of_an_old_release_leaves_nothing_broken`, which is expected to fail.
+
+**A second reading** ran both expiries of 0.4.0 on copies of one repository. They removed the same log and stored the same cut, and the finished one stored nothing after it. So the two runs are alike.

@@ -17,3 +17,5 @@ Nor can 0.5.0 safely be made to refuse. It refuses only if it sees no mark. But 
 | A folder at the mark's key, which 0.5.0 cannot remove | It does nothing on S3 |
 
 **Test.** `test_the_last_release_releases_a_kept_backup_or_refuses`, which is expected to fail.
+
+**A second reading** compared the repository before and after a release by 0.5.0. Only the mark had gone, and the node had logged nothing. So the two runs are alike.

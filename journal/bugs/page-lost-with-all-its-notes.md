@@ -101,3 +101,5 @@ Nothing now names the first transaction's page, so the folder, etcd and the repo
 
 With standbys the runs differ, on those alone. But the primary cannot know which page to ask about, since an upgrade by way of 0.4.0 or 0.5.0 has given P's family a digest too. It would have to compare every page before it serves.
 `compare` does that, and the changelog asks for it after an upgrade.
+
+**A second reading.** The two runs are alike, for a single node whose log of that time has expired. They prove nothing beyond that: with standbys, or while the archive still has that log, as in the test, a check is possible and only costly. None was tried.

@@ -8,3 +8,5 @@
 The finding must count in the first, or expiry may take the last sound backup. So it counts in the second. It only makes Tideline more careful, and the next verification of the same thing clears it.
 
 **Test.** `test_a_finding_that_was_written_without_the_key_does_not_count`, which is expected to fail.
+
+**A second reading.** The two runs are alike, by reading, for as long as a command of 0.5.0 may still verify.

@@ -33,3 +33,5 @@ With `--repo`, or without etcd, the proof stands.
 **Test.** `test_etcd_alone_shows_that_a_repository_has_missed_a_rollback`. `test_a_restore_with_nothing_but_an_old_copy_knows_what_it_lacks` is expected to fail.
 
 **Cost.** Such a restore asks etcd and the nodes once more, which takes some seconds if they are silent.
+
+**A second reading.** The proof holds where the repository is all that can be reached. With a target, etcd could still be asked, and is not. Beside a hung etcd and node, a restore took 8 s longer.
