@@ -80,7 +80,7 @@ The arguments that no reader can tell a lone old copy, a forged plain finding or
 |---|---|---|
 | `Driver.recover` of the torture run | Each turn waits for one fresh `status` | As strict. It must still be whole, and a write must pass. The last turn can outlast the 120 s by up to two calls of `status`, each of which has its own limit |
 | `test_a_single_node_waits_while_it_cannot_keep_its_position` | The mark on disk must stay after a clean stop | As strict. Its removal was [the bug](bugs/a-clean-stop-removed-the-only-witness.md) |
-| `test_a_copy_of_the_shard_cannot_take_over_its_repository` | The copy has its own folder of marks | As strict. Beside the original's marks, it now waits as an older folder |
+| `test_a_copy_of_the_shard_cannot_take_over_*`, `test_a_copy_of_the_shard_uses_*` | The copy has its own folder of marks | As strict. Beside the original's marks, it now waits as an older folder |
 | `test_a_region_that_returns_stands_down_*` | Repeats the command until it gets the expected words | As strict about the outcome, since each try must be refused |
 | `test_a_late_removal_loses_no_write_in_the_model` | Became a case of `test_model.py` that must pass | Stricter, since members may now be silent too |
 | `rivals.pml` | Removing a silent member while nobody leads uses up the one disk that may be lost | **Slightly narrower:** no other disk is lost or older in such a run. The manual of 0.5.0 already says that such a removal declares a disk lost |
