@@ -17,6 +17,8 @@ constexpr std::uint64_t kRoundBytes = 16 * kMiB;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kWarningInterval = 30s;
 constexpr Duration kLeastClockStep = 100ms;
+constexpr Duration kWaitForLastWord = 1s;  // Reads of the past wait meanwhile.
+constexpr Duration kWaitForLateWord = 1min;
 // Whoever reads the open stretch reads the log from its base.
 constexpr std::uint64_t kLongestWithoutCommits = 256 * kKiB;
 
@@ -198,15 +200,36 @@ Result<> HistoryWindow::follow_predecessor(const Stretch& open) {
       return {};
     }));
   }
-  const Succession::LastWord word = database_.succession.last_word();
-  latest = std::max(latest, word.time);
-  if (began_at_ + kLeastClockStep < latest && shown_until < latest) {
-    const WallTime until = latest + std::chrono::ceil<WallTime::duration>(word.silence);
-    TRY(chronicle_.put_unclear(*primary_.space, open, {std::max(began_at_, shown_until), until}));
+  const auto word = database_.succession.last_word(kWaitForLastWord, {});
+  if (!word && !late_word_.joinable()) {
+    late_word_ = start_task("last-word",
+                            [this, latest](const std::stop_token& stop) { await_last_word(latest, stop); });
   }
+  if (const auto again = passed_again(word.value_or(Succession::LastWord()), latest))
+    TRY(chronicle_.put_unclear(*primary_.space, open, *again));
   const UnclearTimes given_up{last_kept + 1us, std::max(began_at_, shown_until)};
   if (open.base > cut || TRY(chronicle_.is_unclear(given_up.from, cut + 1))) return {};
   return chronicle_.put_unclear(*primary_.space, open, given_up);
+}
+
+std::optional<UnclearTimes> HistoryWindow::passed_again(const Succession::LastWord& word,
+                                                        WallTime last_commit) const {
+  const WallTime shown_until = database_.succession.shown_until;
+  const WallTime latest = std::max(last_commit, word.time);
+  if (began_at_ + kLeastClockStep >= latest || shown_until >= latest) return std::nullopt;
+  return UnclearTimes{std::max(began_at_, shown_until),
+                      latest + std::chrono::ceil<WallTime::duration>(word.silence)};
+}
+
+// After a power cut, the repository may come back later than the nodes.
+void HistoryWindow::await_last_word(WallTime last_commit, const std::stop_token& stop) {
+  while (sleep_for(kRoundInterval, stop)) {
+    const auto word = database_.succession.last_word(kWaitForLateWord, stop);
+    if (!word) continue;
+    const MutexLock lock(clock_mutex_);
+    if (const auto again = passed_again(*word, last_commit)) clock_steps_.push_back(*again);
+    return;
+  }
 }
 
 Result<> HistoryWindow::extend(Stretch open, const Snapshot::View& present) {

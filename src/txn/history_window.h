@@ -28,7 +28,9 @@ struct Succession {
   Lsn last_cut;          // Where the log was cut though clients had seen more of it, as by a rollback.
   WallTime shown_until;  // The last primary's clock may have come so far.
   std::function<Result<>(Lsn from, Lsn until, const Visit&)> each_archived;
-  std::function<LastWord()> last_word = [] { return LastWord(); };  // It may wait.
+  std::function<Result<LastWord>(Duration patience, const std::stop_token&)> last_word = [](auto...) {
+    return LastWord();
+  };
 };
 
 // Before Database::start_writing().
@@ -62,6 +64,9 @@ class HistoryWindow {
   Result<> each_record(Lsn from, Lsn until, const Succession::Visit& visit) REQUIRES(mutex_);
   void watch_clock() REQUIRES(clock_mutex_);
   Result<> follow_predecessor(const Stretch& open) REQUIRES(mutex_);
+  [[nodiscard]] std::optional<UnclearTimes> passed_again(const Succession::LastWord& word,
+                                                         WallTime last_commit) const;
+  void await_last_word(WallTime last_commit, const std::stop_token& stop);
   Result<> store_clock_steps(const Stretch& open) REQUIRES(mutex_);
   Result<> extend(Stretch open, const Snapshot::View& present) REQUIRES(mutex_);
   Result<> close(Stretch stretch, std::span<const ListedCommit> commits, const Snapshot::View& present)
@@ -92,6 +97,7 @@ class HistoryWindow {
   mutable Mutex start_mutex_;  // So that a report never waits for a round.
   std::optional<HistoryStart> start_ GUARDED_BY(start_mutex_);
 
+  Task late_word_ GUARDED_BY(mutex_);
   Task thread_;
 };
 

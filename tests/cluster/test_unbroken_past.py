@@ -6,6 +6,7 @@ import re
 import psycopg
 import pytest
 from harness import STEADY, connect, eventually, position
+from unarchived_writes import crash, repository_away
 
 from tests.torture.disk import Disk
 from tests.torture.machines import SHIM
@@ -151,6 +152,40 @@ def test_times_that_the_clock_passes_again_after_a_crash_are_refused(new_shard):
             paid_at(shard, moment)
         assert paid_at(shard, pay(shard, 3)) == [1, 2, 3]
         shard.run("cluster", "stop", "n1")
+
+
+def test_so_they_are_once_a_repository_is_back_that_was_away_at_the_start(new_shard):
+    def pulses():
+        return set(shard.dir.glob("repo/pulses/[!.]*"))
+
+    def is_refused():
+        try:
+            paid_at(shard, moment)
+        except psycopg.errors.InvalidParameterValue as error:
+            return "twice" in str(error)
+        return False
+
+    shard, names = with_window(new_shard, standbys=2), ("n1", "n2", "n3")
+    moment = pay(shard, 1)
+    for _ in range(2):  # The first may have been under way.
+        known = pulses()
+        eventually("another pulse", lambda known=known: pulses() - known)
+    with contextlib.ExitStack() as stack:
+        with repository_away(shard):
+            crash(shard, *names)
+            machines = [Disk(shard.dir / name, str(shard.dir / "repo"), SHIM) for name in names]
+            for name, machine in zip(names, machines, strict=True):
+                stack.callback(machine.close)
+                machine["clock_seconds"] = -600
+                shard.run("cluster", "start", name, env=machine.environment)
+            shard.primary()
+            pay(shard, 2)
+            for machine in machines:
+                machine["clock_seconds"] = 300
+            assert paid_at(shard, pay(shard, 3)) == [1, 2, 3]
+        eventually("the moment is refused", is_refused)
+        assert paid_at(shard, pay(shard, 4)) == [1, 2, 3, 4]
+        crash(shard, *names)
 
 
 def test_log_finds_the_commits_of_a_tables_partitions(lone_node):

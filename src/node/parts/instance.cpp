@@ -30,14 +30,14 @@ Result<> each_archived(const changes::OpenArchive& open_archive, const History& 
 }
 
 // An idle primary logs no time, but its pulses have one.
-txn::Succession::LastWord last_word_before(const std::shared_ptr<repo::Repository>& repository,
-                                           Timeline own) {
-  constexpr Duration kPatience = 1s;  // Reads of the past wait meanwhile.
+Result<txn::Succession::LastWord> last_word_before(const std::shared_ptr<repo::Repository>& repository,
+                                                   Timeline own, Duration patience,
+                                                   const std::stop_token& stop) {
   txn::Succession::LastWord word;
   if (!repository) return word;
-  const TimeLimit limit(kPatience, {});
-  for (const repo::Pulse& pulse :
-       repo::read_pulses(*repository, limit.token()).value_or(std::vector<repo::Pulse>())) {
+  const TimeLimit limit(patience, stop);
+  const std::vector<repo::Pulse> pulses = TRY(repo::read_pulses(*repository, limit.token()));
+  for (const repo::Pulse& pulse : pulses) {
     if (pulse.timeline() < own && pulse.admitted && pulse.time > word.time)
       word = {pulse.time, pulse.silence()};
   }
