@@ -25,6 +25,16 @@ def test_a_rollback_finds_the_numbers_in_the_last_releases_log(new_shard):
     assert again == ({"altered"} if "setval" in said else set())
 
 
+def test_a_sequence_that_came_and_went_raises_no_false_alarm(steady_shard):
+    shard = steady_shard
+    shard.run("backup", "create")
+    shard.run("restore-point", "good")
+    shard.sql("CREATE SEQUENCE brief; SELECT nextval('brief')")
+    shard.sql("DROP SEQUENCE brief")
+    shard.await_archive()
+    assert "setval" not in shard.run("rollback", "--to-name", "good", "--yes").stdout
+
+
 def test_an_accepted_loss_gives_no_archived_number_again(shard):
     shard.sql("CREATE SEQUENCE s")
     shard.await_replay()

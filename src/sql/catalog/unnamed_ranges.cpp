@@ -61,12 +61,14 @@ void UnnamedRanges::follow(const Edit& edit, bool named) {
   using enum Followed::Use;
   const auto found = pages_.find(edit.page);
   Followed page = found == pages_.end() ? Followed() : found->second;
+  bool writes_state = false;  // Freeing a dropped sequence changes only the head of its page.
   for_each_run(edit, [&](std::size_t offset, ByteView bytes) {
     if (page.use == kNewTree && offset == kEmptyNodeBytes && bytes.size() >= sizeof(Slot::offset) &&
         load<std::uint16_t>(bytes.data()) == kStateOffset - sizeof(std::uint16_t)) {
       page.use = kNewSequence;
     }
     if (offset < kStateOffset) return;
+    writes_state = writes_state || !bytes.empty();
     std::ranges::copy(bytes, page.state.begin() + (offset - kStateOffset));
     page.known |= ((1U << bytes.size()) - 1) << (offset - kStateOffset);
   });
@@ -75,7 +77,7 @@ void UnnamedRanges::follow(const Edit& edit, bool named) {
   if (named) return;
 
   const bool called = page.state[kCalledByte] != 0;
-  if (page.use == kNewSequence && called) misses_some_ = true;
+  if (page.use == kNewSequence && called && writes_state) misses_some_ = true;
   if (page.use != kAsBefore || (page.known >> kCalledByte != 0 && !called)) return;
   // Versions that lack the same bytes compare as their whole numbers do.
   const Version version{load<std::int64_t>(page.state.data()), edit.body_crc};
