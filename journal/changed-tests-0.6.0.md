@@ -101,3 +101,14 @@ So do those of [sound shards that look old](bugs/sound-shards-that-look-old.md).
 | `test_a_forced_failover_that_could_not_read_*`, `test_a_forced_failover_of_a_copy_claims_nothing` | Hide all chunks of a payment; wait for a stored count | As strict. Both were new |
 
 The new tests of catching up, stale blocks, forced failovers, missed rollbacks and backups during a restore on demand passed nine runs of nine on a loaded machine.
+
+## The last fixes to sequences, slots and the past
+
+| Test | Change | Verdict |
+|---|---|---|
+| The expected failures of `log` after a rewrite, an open migration, and a restore's younger slot | Moved to `test_log_of_the_last_release.py` | Stricter: more cases, and exact names |
+| `test_the_past_lacks_later_commits_though_*` | The repository is away before the crash | The expected failure is narrower. Its old case passes, as `test_times_that_the_clock_passes_again_after_a_crash_are_refused` |
+| `test_a_slot_of_the_last_release_outlasts_the_loss_of_its_log` | New, and expected to fail | An older slot must survive, so only the bug can fail it |
+| `test_it_runs_on_without_etcd_and_hears_of_the_election_late` | New, and then allowed a rewind and waited for the hand-over | The same last assertion. A run that needs the rewind would pass without the fix too. It passed 10 of 10 runs on a loaded machine |
+
+The verdicts on the arguments about [sequences](bugs/sequences-repeat-beyond-the-leap.md), [slots](bugs/a-loss-or-a-restore-forgot-younger-slots.md) and [clocks](bugs/the-past-after-a-crash-with-a-clock-behind.md) are in their files. Each holds, for less than its bug.

@@ -14,10 +14,14 @@
   If the last pulse is of 0.5.0 and says that a slot needs log, a restore reads the log past its target in the same way. A temporary slot of 0.6.0 is created by a commit that lists leave out.
 - **Not chosen.** Searching the log for the bytes of a slot's row: an edit has only the bytes that changed.
 - **Test.** `test_a_younger_slot_is_kept_as_lost`.
-- **Cost.** Such a restore reads all later log once, even on demand. A temporary slot of 0.5.0 that was open at the end comes back as lost. A restore misses a younger slot if 0.5.0 had already lost all its slots.
+- **Cost.** Such a restore reads all later log once, even on demand. A temporary slot of 0.5.0 that was open at the end comes back as lost.
+- **A wrong guess** was that a restore misses a younger slot if 0.5.0 had already lost all its slots. Its pulse reports a need while it has any slot. With a lost one as the only one, and a restart since, a restore showed it as lost.
 
 ### What no fix reaches
 
 0.5.0 leads, and its repository is away. In run A a consumer creates the slot `a`, and in run B nobody does. Then both disks that have that log are lost, and the loss is accepted.
 0.5.0 told neither etcd nor the repository the name, so every surviving byte is equal. The shard cannot show `a` in A alone. To refuse every new slot would not do either: B must be able to create its first.
 `test_a_slot_of_the_last_release_outlasts_the_loss_of_its_log` is expected to fail.
+
+**Second reading: it holds if that log never returns.** The two runs are then alike on every surviving disk, in etcd and in the repository.
+It does not cover a lost node that comes back. That one reads its log for the numbers of sequences, and could read the slots' names too. By reading it does not, and that was not tried.

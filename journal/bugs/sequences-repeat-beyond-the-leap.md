@@ -8,3 +8,6 @@
 - **What would break that tie.** `nextval` and `setval` could wait for etcd or the archive before they go further than a leap. A sequence of six digits would then stop payments after 10,000 draws without that witness.
   Or `nextval` could be refused after a loss until an operator's `setval`, which only moves the guess. Neither was built.
 - **Test.** `test_a_sequence_passes_any_number_of_log_that_is_gone` is expected to fail.
+
+**Second reading: it holds, for the runs that it names.** They are alike on the third disk, in etcd and in the repository. A leap of random size would only make a repeat unlikely.
+It shows that no fix is complete while commits go on without both witnesses. It does not cover the usual case, in which etcd is there: a large `setval` could wait for it. That part is a choice of cost.

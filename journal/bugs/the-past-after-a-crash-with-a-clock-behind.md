@@ -8,8 +8,26 @@
 - **Test.** `test_times_that_the_clock_passes_again_after_a_crash_are_refused`.
 - **Cost.** After such a start, reads of the past wait for the repository, for up to a second. With a clock that is behind, three more intervals of the pulse are refused.
 
+## A repository that came back after the nodes
+
+- **Found by** the outside check of this fix.
+- **How it showed.** All nodes crashed, and started with their clocks behind while the repository was still away, as after a power cut. The past showed a later payment, also once the repository was back.
+- **Cause.** The pulse was asked for once, for a second, and a failure counted as no pulse.
+- **Fix.** A task of its own goes on asking. Its answer is noted like a step of the clock.
+- **Not chosen.** Refusing recent times meanwhile. Every restart beside an absent repository would then end reads of the past, though most clocks are right.
+- **Test.** `test_so_they_are_once_a_repository_is_back_that_was_away_at_the_start`.
+- **Cost.** One read of the pulses twice a second until the repository answers.
+
 ## What is left
 
 Pulses fail while the repository is away. In run A the primary crashes at its last pulse. In run B it idles for ten more minutes first, and the next one's clock is ten minutes behind.
 The successor, which was down meanwhile, finds the same bytes and the same time in both. So it cannot refuse those minutes in B alone. The same holds for the seconds since the last pulse.
 `test_the_past_lacks_later_commits_though_the_clock_goes_back_in_a_crash` is expected to fail.
+
+**Second reading: it holds for a successor on another machine, which was down meanwhile,** if etcd is away too or is told no time. It does not cover these, which are open by choice:
+
+| Case | What could tell the runs apart |
+|---|---|
+| The crashed node itself leads again, as in that test | It could write the time to its own disk while it is idle |
+| The new primary has yet to read the repository | It knows that, and could refuse |
+| It is replaced before then by a standby that ran on | That one trusts the clock that it heard, and could read the pulses too |
