@@ -18,3 +18,6 @@ The new record is later than all that they recall, so that no election refuses i
 **Tests.** `test_the_repository_shows_a_newcomer_that_the_recovery_does_not_know`, and `test_a_removal_is_recalled_beside_an_empty_folder`.
 
 **Cost.** One listing of the repository. If a copy of the shard has changed its members on the original's repository, the original's recovery needs `--accept-data-loss`.
+
+**Its tests were flaky.** On a loaded machine, 2 of 18 cases met another refusal: the archive had log that the stopped standby lacked, which the primary had written of its own accord.
+Their nodes now archive nothing until the crash. The assertions are the same.

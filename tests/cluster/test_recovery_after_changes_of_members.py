@@ -1,14 +1,16 @@
 """etcd is lost or goes back, together with the only folder that knew of a change of members."""
 
+import os
 import shutil
+from unittest import mock
 
 import harness
 import pytest
-from harness import STEADY, eventually, sql
+from harness import STEADY, eventually
 from test_last_writes import PAID, PAY
 from test_older_etcd import leader_or_reason, snapshot_etcd
 from test_recovery_with_lost_disks import await_copy_of_record, restart_beside_an_empty_etcd
-from unarchived_writes import TABLE, crash, repository_away
+from unarchived_writes import TABLE, crash
 
 
 def refusal_of_recovery(shard, *words):
@@ -17,26 +19,29 @@ def refusal_of_recovery(shard, *words):
     return done.stderr
 
 
+# A primary also writes log of its own accord, and an archive that had any would be the first witness.
+ARCHIVE_NOTHING = {"TIDELINE_FAULTS": "archive.before_chunk=fail"}
+
+
 def stop_the_standby_of_a_pair(new_shard):
-    shard = new_shard().up(standbys=1, settings=[STEADY])
+    with mock.patch.dict(os.environ, ARCHIVE_NOTHING):
+        shard = new_shard().up(standbys=1, settings=[STEADY])
     shard.sql(TABLE)
-    shard.await_archive()
+    eventually("the repository takes writes", lambda: list(shard.dir.glob("repo/log/*")))
     await_copy_of_record(shard, "n2", '"sync_set":["n2"]')
     shard.run("cluster", "stop", "n2")
     return shard
 
 
 def pay_and_crash(shard, *names):
-    conninfo = shard.conninfo("n1")
-    with repository_away(shard):
-        paid = sql(conninfo, PAY)
-        crash(shard, *names)
+    paid = shard.sql(PAY, node="n1")
+    crash(shard, *names)
     return paid
 
 
 def test_the_repository_shows_a_newcomer_that_the_recovery_does_not_know(new_shard):
     shard = stop_the_standby_of_a_pair(new_shard)
-    shard.run("node", "add", "n3")
+    shard.run("node", "add", "n3", env=ARCHIVE_NOTHING)
     shard.await_sync_set("n3")
     paid = pay_and_crash(shard, "n1", "n3")
     restart_beside_an_empty_etcd(shard, ["n2"])
