@@ -214,3 +214,15 @@ def test_a_value_that_its_column_refuses_does_not_pass_for_its_start(lone_node, 
     lone_node.sql(f"CREATE SUBSCRIPTION s CONNECTION $${source}$$ PUBLICATION feed WITH (copy_data = false)")
     sql(source, "DELETE FROM t")
     assert "is missing" in outcome(lone_node, source)
+
+
+@pytest.mark.parametrize("here", ["varchar(3)", "char(3)"])
+def test_a_row_with_cut_spaces_is_told_from_an_equal_one(lone_node, source, here):
+    sql(source, "CREATE TABLE t (amount numeric, v text); ALTER TABLE t REPLICA IDENTITY FULL")
+    sql(source, "CREATE PUBLICATION feed FOR TABLE t")
+    lone_node.sql(f"CREATE TABLE t (amount numeric, v {here})")
+    lone_node.sql(f"CREATE SUBSCRIPTION s CONNECTION $${source}$$ PUBLICATION feed WITH (copy_data = false)")
+    sql(source, "INSERT INTO t VALUES (1.0, 'ab    '), (1.00, 'ab    '), (1.000, 'ab    ')")
+    sql(source, "DELETE FROM t WHERE scale(amount) = 2")
+    assert outcome(lone_node, source) == "caught up"
+    assert lone_node.sql("SELECT scale(amount) FROM t ORDER BY 1") == [(1,), (3,)]

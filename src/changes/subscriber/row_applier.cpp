@@ -120,6 +120,12 @@ bool has_one_spelling(sql::Representation kind) {
   return kind == kInteger || kind == kBytes || kind == kUuid;
 }
 
+// Such a column spells equal values alike, though the publisher's may not.
+bool is_padded(const sql::Table& table, const std::string& name) {
+  const auto column = table.find_column(name);
+  return column && sql::type_name(table.columns[*column].type).starts_with("character(");
+}
+
 }  // namespace
 
 void RowApplier::learn(const incoming::Relation& relation) {
@@ -165,7 +171,8 @@ void RowApplier::resolve(Target& target) {
   if (target.is_own_key) return;
   target.key = sent_identity(target.remote);
   for (const std::size_t at : target.key) {
-    if (!has_one_spelling(representation_of(*target.table, target.remote.columns[at])))
+    const std::string& name = target.remote.columns[at];
+    if (!has_one_spelling(representation_of(*target.table, name)) && !is_padded(*target.table, name))
       target.spelled.insert(at);
   }
 }
@@ -249,9 +256,9 @@ std::string RowApplier::condition_for(const Target& target, const RowChange& cha
     const std::string value =
         fmt::format("${}{}", ++parameters_before, rounding_of(*target.table, target.remote.columns[at]));
     tests.push_back(fmt::format("{} = {}", column, value));
-    if (match == Match::kIdentical && target.spelled.contains(at))
+    if ((match == Match::kIdentical || match == Match::kIdenticalCut) && target.spelled.contains(at))
       tests.back() += fmt::format(" AND concat({}) = concat({})", column, value);
-    if (match != Match::kCut) continue;
+    if (match != Match::kIdenticalCut && match != Match::kCut) continue;
     if (std::string test = test_after_cutting(*target.table, target.remote.columns[at], parameters_before);
         !test.empty())
       tests.back() = std::move(test);
@@ -323,7 +330,9 @@ void RowApplier::apply(const RowChange& change, Lsn commit) {
       const auto cuts = [&](std::size_t at) {
         return !test_after_cutting(*target.table, target.remote.columns[at], 1).empty();
       };
-      if (std::ranges::any_of(target.key, cuts) && write(target, change, Match::kCut)) return;
+      if (std::ranges::any_of(target.key, cuts) &&
+          (write(target, change, Match::kIdenticalCut) || write(target, change, Match::kCut)))
+        return;
     } else {
       require_unambiguous(target, change, leaf_keys);
       for (const Key& key : leaf_keys) {

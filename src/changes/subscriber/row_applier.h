@@ -25,7 +25,7 @@ class RowApplier {
 
  private:
   using Key = std::vector<std::size_t>;  // Remote columns.
-  enum class Match : char { kIdentical = 'i', kEqual = 'e', kCut = 'c', kLeafKey = 'l' };
+  enum class Match : char { kIdentical = 'i', kEqual = 'e', kIdenticalCut = 'j', kCut = 'c', kLeafKey = 'l' };
 
   struct Target {
     [[nodiscard]] const Key& key_for(Match match) const { return match == Match::kLeafKey ? leaf_key : key; }
