@@ -58,7 +58,7 @@ record after the snapshot, so the standbys saw for themselves that etcd went bac
 | `test_an_owner_publishes_several_busy_tables` | New, and expected to fail | Its writers could by chance all be idle. Their transactions now overlap |
 | The same test, read again | One thread, whose transactions overlap | As strict, and it cannot pass by chance, since some table always has an open writer. It asks more than before: a fix that made writers queue would hold up that thread too |
 | `test_the_work_of_a_sliding_frame_is_linear` | Four times the rows | As strict: the ratio of the sizes and the bound are the same. It took 30 s on a crowded machine |
-| `test_under_a_primary_of_the_last_release_a_written_row_is_doubtful` | Expects a doubt for a position, and exit 0 only with `--before-commit` | The same rows are checked, and the old exit code is kept in the second call. **The product does less:** under 0.5.0 it no longer vouches for a position, since [it could not know](bugs/salvage-missed-a-key-that-came-and-went.md) |
+| `test_under_a_primary_of_the_last_release_a_written_row_is_doubtful` | Expects a doubt, for a position and with `--before-commit` | The same rows are checked. **The product does less:** under 0.5.0 it no longer vouches for its result, since [it could not know](bugs/salvage-missed-a-key-that-came-and-went.md) |
 | Expected failures for nested rows, `SET CONSTRAINTS`, a build beside `VACUUM FULL`, a stable function's `pg_class`, and salvage's sequences and keys | Became tests that must pass | As strict. The build now meets `REINDEX` and a change of type at a fixed moment, where it met `VACUUM FULL` by chance. Nested rows of 0.5.0's types stay an expected failure |
 
 ## The later fixes to repositories

@@ -171,4 +171,4 @@ def test_salvage_doubts_a_key_that_the_mistake_itself_made(old, folder):
     old.await_archive()
     plain, migration = old.json("log", "--table", "t", "--limit", 2)
     assert doubts("migrated", migration) == ["cards", "t"]
-    assert doubts("plain", plain) == []
+    assert doubts("plain", plain) == ["cards", "t"]  # It has the migration's row of t too.

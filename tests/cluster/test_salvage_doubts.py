@@ -123,5 +123,6 @@ def test_under_a_primary_of_the_last_release_a_written_row_is_doubtful(new_shard
     done = shard.run(
         "salvage", "accounts", "--before-commit", mistake, "--into", "again", "--json", check=False
     )
-    assert done.returncode == bool(later)
+    assert done.returncode == 1
+    assert any("came and went" in doubt for doubt in json.loads(done.stdout)["doubts"])
     assert [table["rows"] for table in json.loads(done.stdout)["tables"]] == [1, 1]

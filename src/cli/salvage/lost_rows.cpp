@@ -221,15 +221,10 @@ class LostRows {
 
   Result<> doubt_keys_of_older_release() {
     const std::optional<TextRow> altered = TRY(altered_by_older_release(past_, present_));
-    if (altered && altered->empty()) return {};
-    if (search_.past_has_its_keys && search_.past_has_its_keys()) return {};
-    const std::string advice =
-        search_.past_has_its_keys ? "See whether that commit made one." : "Use --before-commit.";
     if (!altered) {
       found_.doubts.insert(
           "A primary of 0.5.0 does not show whether a foreign key came and went, so any table may have lost "
-          "rows or links too. " +
-          advice);
+          "rows or links too.");
     }
     for (const std::string& oid : altered.value_or(TextRow())) {
       const auto place = places_.find(oid);
@@ -239,8 +234,7 @@ class LostRows {
       found_.doubts.insert(
           TRY(TableShape::read(past_, oid)).name +
           " was altered under 0.5.0, so it may have lost rows or links too, by a foreign key "
-          "that came and went. " +
-          advice);
+          "that came and went.");
     }
     return {};
   }

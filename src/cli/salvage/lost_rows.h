@@ -1,7 +1,6 @@
 // Finds the rows that one session sees and another lacks, and copies them into a new schema of the second.
 #pragma once
 
-#include <functional>
 #include <set>
 
 #include "cli/salvage/sql_connection.h"
@@ -15,8 +14,6 @@ struct LossSearch {
   // By the present's node, where no row deleted since has then left without trace.
   bool past_is_held = false;
   bool same_history = true;  // Else the past may be one that a rollback gave up.
-  // Whether the past has the foreign keys that the mistake followed. Empty unless its commit was named.
-  std::function<bool()> past_has_its_keys;
 };
 
 struct SalvagedTable {

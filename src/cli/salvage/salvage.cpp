@@ -1,13 +1,9 @@
 // `tideline salvage`: a table's lost rows, from the history window or else from the repository.
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "cli/restore.h"
 #include "cli/salvage/lost_rows.h"
 #include "cli/salvage/passing_copy.h"
 #include "cli/status.h"
-#include "repo/restore/commit_list.h"
-#include "sql/catalog/store.h"
-#include "txn/summary.h"
 
 namespace tideline::cli {
 namespace {
@@ -54,24 +50,6 @@ Result<std::optional<SqlConnection>> open_past(const std::string& primary, const
   if (entered.error().code != ErrorCode::kInvalid) return fail(entered.error());
   note(fmt::format("The primary {}.", printable(entered.error().message)));
   return std::nullopt;
-}
-
-// Whether the archive has that commit, and it changed no definition.
-Result<bool> changed_only_rows(const Config& config, const std::string& timeline, Lsn commit) {
-  const auto repository = TRY(open_repository(config));
-  TRY(repository->connect({}));
-  repo::LogSearch log = TRY(repo::LogSearch::open(*repository, TRY(parse_timeline(timeline)), {}));
-  const auto spares_catalog = [](const repo::ArchivedCommit& found) -> Result<bool> {
-    const auto summary = TRY(txn::CommitSummary::decode(found.summary));
-    const auto lacks_it = [](const std::vector<txn::CommitSummary::Write>& writes) {
-      return std::ranges::count(writes, serial_of(sql::kObjectTree),
-                                &txn::CommitSummary::Write::tree_serial) == 0;
-    };
-    return summary.names_every_tree && lacks_it(summary.writes) && lacks_it(summary.later_kinds);
-  };
-  const repo::CommitQuery query{
-      .from = commit, .to = commit, .limit = 1, .wanted = spares_catalog, .on_progress = [](auto, auto) {}};
-  return !TRY(repo::list_commits(*repository, log, query, {})).empty();
 }
 
 bool is_sure(const Salvage& found) { return found.doubts.empty() && found.differences.empty(); }
@@ -152,11 +130,6 @@ Result<> salvage(const SalvageFlags& flags) {
   LossSearch search = flags.search;
   search.past_is_held = !copy;
   search.same_history = flags.target.backup.empty() && flags.target.timeline.empty();
-  if (const std::optional<Lsn> commit = flags.target.before_commit) {
-    search.past_has_its_keys = [&, commit] {
-      return changed_only_rows(link.config(), flags.target.timeline, *commit).value_or(false);
-    };
-  }
   const Salvage found = TRY(copy_lost_rows(*past, present, search));
   TRY(present.run(found.tables.empty() ? "ROLLBACK" : "COMMIT"));
   flags.json ? print_for_programs(found, copy.has_value()) : print_for_people(found);
