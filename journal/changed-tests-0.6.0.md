@@ -112,3 +112,12 @@ The new tests of catching up, stale blocks, forced failovers, missed rollbacks a
 | `test_it_runs_on_without_etcd_and_hears_of_the_election_late` | New, and then allowed a rewind and waited for the hand-over | The same last assertion. A run that needs the rewind would pass without the fix too. It passed 10 of 10 runs on a loaded machine |
 
 The verdicts on the arguments about [sequences](bugs/sequences-repeat-beyond-the-leap.md), [slots](bugs/a-loss-or-a-restore-forgot-younger-slots.md) and [clocks](bugs/the-past-after-a-crash-with-a-clock-behind.md) are in their files. Each holds, for less than its bug.
+
+## The fixes to those fixes
+
+| Test | Change | Verdict |
+|---|---|---|
+| Two tests in `test_recovery_after_changes_of_members.py` | The nodes archive nothing, where the repository was away for the payment | As strict: the assertions are the same, and the archive can no longer speak before the witness that is tested |
+| The two tests of a copy in `test_health.py` and `test_histories.py` | The copy has its own marks | As strict. The other copies of whole shards have standbys, and pass |
+| `Restores::check` of the simulation | A backup of the newest timeline may not outlive its log | Stricter |
+| `test_salvage_doubts_a_key_that_the_mistake_itself_made` and `test_under_a_primary_of_the_last_release_a_written_row_is_doubtful` | Expect a doubt with `--before-commit`, where they expected exit 0 | Not read by anyone but the author. The first had vouched for [an incomplete result](bugs/salvage-missed-a-key-that-came-and-went.md) |
