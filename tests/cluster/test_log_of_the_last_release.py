@@ -5,9 +5,9 @@ import shutil
 
 import pytest
 from consumers import replication
-from harness import STEADY, connect, free_ports, running_release
+from harness import STEADY, connect, eventually, free_ports, running_release
 from test_forgotten_slots import SLOTS
-from test_slots import PUBLISHED, create_slot
+from test_slots import FILL, PUBLISHED, create_slot, of_slot
 
 DRAW = "SELECT nextval('ids') FROM generate_series(1, 1500)"
 
@@ -107,6 +107,25 @@ def test_a_younger_slot_is_kept_as_lost(old, new_shard, way, is_first):
     else:
         roll_back(old)
     assert shard.sql(SLOTS) == [("s", "history_changed")]
+
+
+def test_so_it_is_by_a_restore_if_all_slots_were_lost_already(new_shard):
+    with running_release("0.5.0"):
+        old = new_shard().up(standbys=0, settings=[STEADY, "slot_log_limit=1MiB"])
+        old.sql(PUBLISHED)
+        old.run("restore-point", "good")
+        create_slot(old)
+        eventually("it is lost", lambda: old.sql(FILL) or of_slot(old, "wal_status") == "lost")
+        old.await_archive()
+        earlier = set(old.dir.glob("repo/pulses/*"))
+        assert earlier
+        old.run("cluster", "stop", "n1")
+        old.run("cluster", "start", "n1")
+        eventually(
+            "no pulse from before the restart is left", lambda: not any(each.exists() for each in earlier)
+        )
+    restored = new_shard("restored").up("--from-repo", old.dir / "repo", "--to-name", "good", standbys=0)
+    assert restored.sql(SLOTS) == [("s", "history_changed")]
 
 
 def test_a_temporary_slot_of_this_release_does_not_pass_for_such_a_one(steady_shard):

@@ -175,3 +175,22 @@ def test_a_failover_needs_neither_etcds_metrics_nor_the_repository(shard):
         leader = shard.status()["primary"]
     with shows_the_bug():
         assert leader
+
+
+@known_issue("a failover waits for the repository if etcd has restarted since the silent primary noted it")
+def test_a_failover_needs_no_repository_after_a_restart_of_etcd(shard):
+    shard.run("pause")
+    shard.await_archive()
+    shard.await_sync_set("n2", "n3")
+    (shard.dir / "repo").rename(shard.dir / "unmounted")
+    crash(shard, "n1")
+    shard.run("cluster", "stop", "etcd")
+    shard.run("cluster", "start", "etcd")
+    eventually("etcd is back", lambda: shard.run("resume", check=False).returncode == 0)
+    eventually(
+        "a decision",
+        lambda: shard.status()["primary"] or "or for the repository" in shard.run("status").stdout,
+    )
+    leader = shard.status()["primary"]
+    with shows_the_bug():
+        assert leader

@@ -1,4 +1,4 @@
-"""An open bug of a PostgreSQL subscriber's first copy. It shows with PostgreSQL as the publisher too."""
+"""Open bugs in which a fault stops a subscriber's first copy."""
 
 from pathlib import Path
 
@@ -7,9 +7,10 @@ from known_issues import known_issue, shows_the_bug
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from relay import Relay
 
-from tests.cluster import test_subscription_backlogs
+from tests.cluster import test_subscription_backlogs, test_subscriptions
 
 source, any_source = test_subscription_backlogs.source, test_subscription_backlogs.any_source
+publisher = test_subscriptions.publisher
 
 
 @known_issue("PostgreSQL asks for a slot that it has dropped, if the answer to that was lost")
@@ -34,3 +35,17 @@ def test_a_first_copy_ends_though_its_last_answer_is_lost(any_source, postgres, 
     eventually("it has tried again", lambda: is_ready() or "does not exist" in log.read_text())
     with shows_the_bug():
         assert is_ready()
+
+
+@known_issue("the parts of a cut first copy are deleted only if they are all that the table has")
+def test_a_first_copy_goes_on_beside_rows_of_others(lone_node, publisher):
+    table = "CREATE TABLE notes AS SELECT 'own'::text AS body"
+    test_subscriptions.cut_first_copy_between_parts(lone_node, publisher, table)
+
+    def is_copied():
+        return lone_node.sql("SELECT count(*) FROM notes") == [(20_001,)]
+
+    eventually("a decision", lambda: "only a part" in lone_node.heard("status").stdout or is_copied())
+    copied = is_copied()
+    with shows_the_bug():
+        assert copied

@@ -110,3 +110,37 @@ def test_a_slot_of_the_last_release_outlasts_the_loss_of_its_log(new_shard):
     assert ("older",) in slots
     with shows_the_bug():
         assert ("s",) in slots
+
+
+def shard_with_old_standbys(new_shard):
+    """n2 leads, and only it is upgraded."""
+    shard = old_shard(new_shard, "0.5.0", standbys=2)
+    upgrade(shard, "n2")
+    shard.run("switchover", "--to", "n2")
+    return shard
+
+
+@known_issue("a view stores the oid that 0.6.0 shows for an array of a new composite type, which 0.5.0 lacks")
+def test_the_last_release_reads_a_views_array_of_a_new_type(new_shard):
+    shard = shard_with_old_standbys(new_shard)
+    shard.sql("CREATE TYPE leg AS (n int); CREATE VIEW v AS SELECT 'leg[]'::regtype::text", node="n2")
+    assert shard.sql("TABLE v", node="n2") == [("leg[]",)]
+    shard.await_replay()
+    shown = shard.sql("TABLE v", node="n3")
+    with shows_the_bug():
+        assert shown == [("leg[]",)]
+
+
+@known_issue("0.5.0 does not see that a column of USING is grouped by its wider side, or inside a subquery")
+@pytest.mark.parametrize(("shown", "key"), [("id", "b.id"), ("(SELECT id)", "id")])
+def test_the_last_release_reads_a_new_view_that_groups_over_using(new_shard, shown, key):
+    shard = shard_with_old_standbys(new_shard)
+    shard.sql("CREATE TABLE a (id int); CREATE TABLE b (id numeric)", node="n2")
+    shard.sql(f"CREATE VIEW v AS SELECT {shown} FROM a JOIN b USING (id) GROUP BY {key}", node="n2")
+    assert shard.sql("TABLE v", node="n2") == []
+    shard.await_replay()
+    with Wire(shard.conninfo("n3")) as session:
+        replies = dict(session.ask(query("TABLE v")))
+    assert replies.get("E") in (None, "42803")
+    with shows_the_bug():
+        assert "E" not in replies
