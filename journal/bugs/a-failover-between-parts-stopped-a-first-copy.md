@@ -7,3 +7,4 @@
   Counting the rows was rejected, since a user may have replaced one. One transaction for all parts would leave one writer for the largest table.
 - **Test.** `test_a_first_copy_goes_on_after_some_parts_were_committed`. The older test of the stop now gives the table a row of its own, which must stay.
 - **Cost.** A scan and a `DELETE` after such a failover. The shard's own consumers get those deletions.
+- **Still open.** Beside rows that others wrote, it stops as before. `test_a_first_copy_goes_on_beside_rows_of_others` is expected to fail.

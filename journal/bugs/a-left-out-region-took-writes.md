@@ -12,6 +12,7 @@
 
 **Not fixed.** A region that was only cut off, so that its nodes or its etcd ran on, still takes writes after it is left out. For those nodes that is the same run as the death of the far node, which must stop nothing.
 The far node has a new etcd and a new repository, so nothing that it writes reaches them. A lease would need a clock, and would stop home whenever the far node died.
+`test_a_region_that_ran_on_acknowledges_nothing_once_another_took_over` is expected to fail.
 
 Where both regions do reach one repository, `recover-etcd` could leave word there for the old primary to find. That was not built. It would only shorten the loss,
 and a drill on a copy of the far node would stop the real shard, which cannot tell the two apart.

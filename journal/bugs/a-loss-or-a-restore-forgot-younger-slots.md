@@ -15,7 +15,7 @@
 - **Not chosen.** Searching the log for the bytes of a slot's row: an edit has only the bytes that changed.
 - **Test.** `test_a_younger_slot_is_kept_as_lost`.
 - **Cost.** Such a restore reads all later log once, even on demand. A temporary slot of 0.5.0 that was open at the end comes back as lost.
-- **A wrong guess** was that a restore misses a younger slot if 0.5.0 had already lost all its slots. Its pulse reports a need while it has any slot. With a lost one as the only one, and a restart since, a restore showed it as lost.
+- **A wrong guess** was that a restore misses a younger slot if 0.5.0 had already lost all its slots. Its pulse reports a need while it has any slot. With a lost one as the only one, and a restart since, a restore showed it as lost: `test_so_it_is_by_a_restore_if_all_slots_were_lost_already`.
 
 ### What no fix reaches
 

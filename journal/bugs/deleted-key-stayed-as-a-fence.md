@@ -27,4 +27,5 @@ That fix gave the move up in five ways, which were found by reading and then sho
 **Cost.** Clean-up waited while it could not read a leaf's neighbour. That [was a bug](an-absent-neighbour-stopped-all-clean-up.md), and it now postpones that leaf.
 
 **Still open.** A fence stays if that split finds the disk full, if a postponed leaf is forgotten, or if it spans over seven levels, since one record cannot hold all its nodes. Only keys that share most of 1,000 bytes or more make so tall a tree.
-`test_a_deleted_key_leaves_the_backups_of_a_tall_tree` shows the second, and is expected to fail.
+`test_a_deleted_key_leaves_the_backups_of_a_full_disk` shows the first, and `test_a_deleted_key_leaves_the_backups_of_a_tall_tree` the last. Both are expected to fail.
+The first takes a page file without one free page, since the split would use that. The torture's full disk did not show it, and one that was filled to the last byte did.

@@ -5,7 +5,7 @@
 | `status` may call a range restorable for four hours after an old object is lost | A store does not tell of a loss, so only a listing finds it, and a week at peak takes 30,000. Until an object is listed again, every answer of the store is the same whether it is there or lost, so any budget leaves a delay. Showing only what has been listed would not help: it can be lost a moment later. A restore lists all that it needs before it writes |
 | `--to-time` is refused before the first commit that 0.3.0's expiry has left | That expiry removed every time that the primary had logged before the backup, and its steps of the clock. The same objects are left whether those commits came before the target or after it. The backup's own time is what once gave wrong restores, and a local store shares that clock |
 | 0.2.1 restores a newer backup into an unusable node | 0.2.1 and 0.3.0 read manifests, plans and pieces with the same code. So whatever makes one refuse shuts the other out, and a mixed shard needs it, as does going back to 0.3.0 by a restore. Their log records, histories and objects' names were compared too, and 0.2.1 refuses none that 0.3.0 takes. Storing free pages again would bring deleted rows back into backups |
-| `backup create` fails after 30 s if the repository is away when it begins | A run that cannot connect ends at once, so that the command can try another node, and the command gives all its tries 30 s. It cannot tell an outage from a wrong address or a stale mount, which would then take ten minutes to report. The failure is plain and loses nothing. No fix was tried. `test_a_backup_waits_for_a_repository_that_is_away_at_its_start` |
+| `backup create` fails after 30 s if the repository is away when it begins | A run that cannot connect ends at once, so that the command can try another node, and the command gives all its tries 30 s. It cannot tell an outage from a wrong address or a stale mount, which would then take ten minutes to report. The failure is plain and loses nothing. That was [fixed later](backups-that-failed-needlessly.md): `test_a_backup_waits_for_a_repository_that_is_away_at_its_start` |
 
 | Lead | Outcome |
 |---|---|

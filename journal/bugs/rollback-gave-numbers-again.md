@@ -47,7 +47,7 @@ The record is written even if the transaction then fails, which only skips numbe
 
 Only the lowest, highest and latest version are kept for each page and set of written bytes, so the file does not grow with the numbers.
 A sequence that was created, altered or restarted in that log has a new page. Only a row of the abandoned catalog names it, and that is logged as changed bytes too, so it would take a restore of the abandoned history. That is not built.
-The reader does see that such a page gave numbers, and `rollback` says so.
+The reader does see that such a page gave numbers, and `rollback` says so. `test_a_rollback_passes_the_numbers_of_a_sequence_that_0_4_0_altered` is expected to fail.
 
 ## Where the log is gone
 

@@ -23,6 +23,7 @@ A crashed node whose disk is moved to another machine needs `failover --accept-d
 
 **What is left, and has no fix on one machine.** In run A the node saves up to *p* and loses power. In run B all disks of the machine are copied at *p*, one more commit is acknowledged and not yet archived, the power fails, and all the copies are put back.
 Memory is empty, and every disk, etcd and the repository are equal. The node must lead in A, so it leads in B. That includes a machine with one disk that goes back to a snapshot. Only a second machine on the commit path tells them apart, and that is a standby.
+`test_a_single_node_notices_that_its_whole_machine_went_back` is expected to fail.
 
 ## A part of the folder
 

@@ -6,4 +6,4 @@
 
 **Fix.** None was tried. The answers are right, and 0.6.0 has no work on speed.
 
-**Test.** `tests/known_issues/test_open_growing_work.py`, expected to fail.
+**Test.** `tests/known_issues/test_open_growing_work.py`, expected to fail. The test of partitions counts ticks of the processor, and on a crowded machine it passed once in seven runs.

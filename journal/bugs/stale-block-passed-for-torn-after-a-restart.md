@@ -44,7 +44,7 @@ Take a page with header H, and one unwritten edit by 0.5.0, which sets some byte
 
 The edit and all sectors are equal in both. The header's 32 bits of CRC-64 are of a body that the node no longer has: in A of one with S's former bytes, which the edit does not record, and for any such bits there are former bytes that give them.
 The log that made H is deleted. So the node's folder can be equal in both, and a shard of one node whose backups are all later has nothing else to ask. With standbys, `compare` and the background check show it.
-`test_a_stale_block_behind_an_undone_edit_of_the_last_release_is_refused` is run B, and is expected to fail. The case ends once the pages that 0.5.0 changed have been written.
+`test_a_stale_block_behind_an_undone_edit_of_the_last_release_is_refused` is run B, and is expected to fail. On a crowded machine it passed once in seven runs, which was not traced. The case ends once the pages that 0.5.0 changed have been written.
 
 **A second reading.** The two runs are alike, so no check can be right in every case. But they cover less than the known issue does. The edit must cover eight bytes or more of such a value, or run A has no former bytes to choose; the test's edit is of a row's header and an integer, which only a check that knew the layout of rows could tell.
 And a node with standbys, or with an earlier backup and its log, could fetch every such page instead of judging it. That was not tried.

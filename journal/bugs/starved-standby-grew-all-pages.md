@@ -15,3 +15,5 @@ as the standby's limit, so that a first query on one that hears in time is still
 **Cost.** The first query in ten seconds, on a standby that hears over half a second late, can get `40001`. The new word is a further value of an old field, which 0.3.0 reads as before.
 
 **What remains** is that hold, without which a first query there could fail. In one run of 0.6.0 the standby fell 383 MiB behind, and the primary's pages grew by 26 MiB.
+
+No test is expected to fail for that. The hold is there on purpose and has a bound, so the first test above checks the bound.

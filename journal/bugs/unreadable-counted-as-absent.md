@@ -19,6 +19,7 @@ Treating the repository as away would be simpler, but would hide the log that it
 Nor does the pulse stop a command that gives history up. The only way past that refusal would be `--without-repository`, which gives up the archived log as well.
 
 **Tests.** `LostEnd.IsNotHiddenByADamagedPulse`, `LostEnd.IsNotSuspectedForAPredecessorsDamagedPulse`, `test_a_damaged_pulse_does_not_vouch_for_an_older_disk`.
+For that wait, `test_a_single_node_restarts_beside_a_damaged_pulse` is expected to fail.
 
 ## An unreadable notice
 

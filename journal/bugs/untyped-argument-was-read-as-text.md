@@ -13,5 +13,5 @@ rejected, as the function would get a domain's rounded value.
 
 **Test.** `test_a_function_of_any_type_reads_no_number_as_text` in `tests/differential/test_shared_parameters.py`.
 
-**Cost.** `OVER (ORDER BY concat($1))` beside a later `$1::int` now gets `42P08`, as we bind windows earlier than PostgreSQL, which answers. 0.3.0 misread that value, so the fix stays;
-`test_a_parameter_in_a_window_takes_the_type_of_a_later_use` is expected to fail. `$1 IS NULL` before a use that gives the type still works, where PostgreSQL refuses it.
+**Cost.** `OVER (ORDER BY concat($1))` beside a later `$1::int` then got `42P08`, as we bound windows earlier than PostgreSQL, which answers. 0.3.0 misread that value, so the fix stayed.
+That statement works again in 0.6.0. `$1 IS NULL` before a use that gives the type still works, where PostgreSQL refuses it.
