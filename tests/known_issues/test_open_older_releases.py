@@ -1,14 +1,17 @@
 """Open bugs in what older releases have stored, or do beside this one."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import STEADY, running_release, tideline
+from harness import STEADY, eventually, running_release, sql, tideline
 from known_issues import known_issue, shows_the_bug
 from messages import Wire, query
 from unarchived_writes import write_without_n3_and_crash
 
+from tests.cluster.test_large_packets import RECEIPT, drop_large_packets_from_n1
 from tests.cluster.test_slots import create_slot
+from tests.torture.links import relayed_links
 
 DRAW = "SELECT nextval('ids') FROM generate_series(1, 1500)"
 
@@ -144,3 +147,23 @@ def test_the_last_release_reads_a_new_view_that_groups_over_using(new_shard, sho
     assert replies.get("E") in (None, "42803")
     with shows_the_bug():
         assert "E" not in replies
+
+
+@known_issue("a standby of 0.5.0 cannot try large packets on its own connection, and so passes the trial")
+def test_a_primary_whose_log_reaches_no_older_standby_gives_way(new_shard):
+    with running_release("0.5.0"):
+        shard = new_shard().up()
+        shard.run("pause")
+        shard.sql("CREATE TABLE receipts (body text)")
+    upgrade(shard)
+    with relayed_links() as links, ThreadPoolExecutor() as pool:
+        with running_release("0.5.0"):
+            drop_large_packets_from_n1(shard, links, {"n2": ["n1"], "n3": ["n1"]})
+        pool.submit(sql, shard.conninfo("n1"), RECEIPT)
+        try:
+            eventually("commits wait", lambda: "n1 has saved nothing for" in shard.run("status").stdout)
+            shard.run("resume")
+            with shows_the_bug():
+                eventually("another leads", lambda: shard.status()["primary"] in ("n2", "n3"), 8)
+        finally:
+            shard.kill("n1")
