@@ -11,3 +11,5 @@ That also covers a shard of two nodes, in which nobody can take over.
 **Tests.** `test_a_primary_whose_log_reaches_nobody_gives_way`, and `test_status_says_that_commits_wait_where_no_node_can_take_over`.
 
 **Cost.** Two new requests between members, and three more round trips in a trial. A member of 0.5.0 refuses the new one, and so passes as before.
+
+**Still open.** So with standbys of 0.5.0 nobody takes over. `test_a_primary_whose_log_reaches_no_older_standby_gives_way` is expected to fail.

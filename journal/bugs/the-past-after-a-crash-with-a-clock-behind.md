@@ -31,3 +31,5 @@ The successor, which was down meanwhile, finds the same bytes and the same time 
 | The crashed node itself leads again, as in that test | It could write the time to its own disk while it is idle |
 | The new primary has yet to read the repository | It knows that, and could refuse |
 | It is replaced before then by a standby that ran on | That one trusts the clock that it heard, and could read the pulses too |
+
+The last was seen once, and has no test of its own.
