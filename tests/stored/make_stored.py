@@ -59,6 +59,9 @@ INSERT INTO events SELECT date '2020-12-01' + n, n, ARRAY['t' || n % 7, NULL], R
 INSERT INTO labels SELECT DISTINCT body FROM events;
 CREATE FUNCTION audit.plus(int, int) RETURNS int LANGUAGE sql AS 'SELECT $1 + $2';
 CREATE AGGREGATE audit.total(int) (SFUNC = audit.plus, STYPE = int, INITCOND = '0');
+CREATE FUNCTION audit.matches(text, text) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 ~ $2';
+CREATE INDEX fenced ON audit.cases (audit.matches(title, '^F')) WHERE score > 0;
+REVOKE TEMPORARY ON DATABASE tideline FROM PUBLIC;
 CREATE ROLE auditor;
 GRANT SELECT ON accounts TO auditor
 """
@@ -80,6 +83,9 @@ QUERIES = [
     "SELECT * FROM notes ORDER BY line",
     "SELECT * FROM audit.cases ORDER BY verdict",
     "SELECT score FROM audit.cases WHERE lower(title) = 'first'",
+    "SELECT id FROM audit.cases WHERE audit.matches(title, '^F') AND score > 0",
+    "SELECT pg_get_indexdef('audit.fenced'::regclass), 'audit.pair'::regtype::oid",
+    "SELECT has_database_privilege('auditor', 'tideline', 'temporary')",
     "SELECT * FROM audit.open_cases",
     "SELECT id, md5(image) FROM scans ORDER BY id",
     "SELECT audit.around(4), upper('é')",
