@@ -22,9 +22,14 @@ The new record is later than all that they recall, so that no election refuses i
 **Its tests were flaky.** On a loaded machine, 2 of 18 cases met another refusal: the archive had log that the stopped standby lacked, which the primary had written of its own accord.
 Their nodes now archive nothing until the crash. The assertions are the same.
 
-## Still open: notices that cannot be read
+## Notices that could not be read
 
-If no node is left out or empty, notices that are late or unreadable count as none. That was found by reading, and then shown: a pair removed its standby, and the primary saved a payment.
+If no node was left out or empty, notices that were late or unreadable counted as none. That was found by reading, and then shown: a pair removed its standby, and the primary saved a payment.
 Its machine went back, etcd was lost, and the listing of the notices failed. `recover-etcd` exited 0 without the payment. With readable notices it refused.
 
-No fix was tried. `test_a_recovery_takes_no_unread_notices_for_none` is expected to fail.
+**Fix.** A repository that gives its identity within five seconds must list its notices too, and gets a minute for that. The test is `test_a_recovery_takes_no_unread_notices_for_none`. Nobody but its author has tested this fix.
+
+## Still open: a repository that is away
+
+The same happens if the whole repository is away. The nodes then look like [a sound shard after a power cut](a-forgotten-change-of-members.md), whose recovery the manual promises without the repository.
+To refuse there whenever the primary has restarted would close this. It was not tried. `test_a_recovery_without_the_repository_passes_over_no_removal` is expected to fail.

@@ -67,6 +67,40 @@ def test_a_removal_is_recalled_beside_an_empty_folder(new_shard, run_dir, witnes
     shard.sql(PAY, node=shard.primary())
 
 
+def remove_and_put_the_primary_back(new_shard, run_dir):
+    """Leaves all off, and etcd empty. Only the repository knows of the removal."""
+    shard = stop_the_standby_of_a_pair(new_shard)
+    shard.snapshot("n1", "older")
+    harness.Shard("--config", shard.dir / "n1.toml").run("node", "remove", "n2", "--accept-one-copy")
+    paid = pay_and_crash(shard, "n1")
+    shard.run("cluster", "stop", "etcd")
+    for lost in (run_dir, shard.dir / "n1", shard.dir / "etcd"):
+        shutil.rmtree(lost)
+    (shard.dir / "older").rename(shard.dir / "n1")
+    return shard, paid
+
+
+def start_the_pair(shard):
+    for name in ("etcd", "n1", "n2"):
+        shard.run("cluster", "start", name, check=False)
+    for name in ("n1", "n2"):
+        shard.await_state(name, "catching_up")
+
+
+def hide_the_notices(shard):
+    notices = shard.dir / "repo/notices"
+    notices.rename(shard.dir / "notices")
+    notices.symlink_to(notices)  # So that only this listing fails.
+    return notices
+
+
+def test_a_recovery_takes_no_unread_notices_for_none(new_shard, run_dir):
+    shard, _ = remove_and_put_the_primary_back(new_shard, run_dir)
+    hide_the_notices(shard)
+    start_the_pair(shard)
+    assert "may know of later members, and cannot be read" in refusal_of_recovery(shard)
+
+
 def grow_and_put_the_first_machine_back(new_shard, run_dir):
     """Leaves that machine off. n2 runs on, and has a payment that is not archived."""
     shard = new_shard().up(standbys=0, settings=["archive_interval=10min"])
@@ -104,9 +138,7 @@ def test_the_repository_shows_that_a_single_node_has_grown(new_shard, run_dir):
 
 def test_a_single_node_takes_no_unread_notices_for_none(new_shard, run_dir):
     shard, _ = grow_and_put_the_first_machine_back(new_shard, run_dir)
-    notices = shard.dir / "repo/notices"
-    notices.rename(shard.dir / "notices")
-    notices.symlink_to(notices)  # So that only this listing fails.
+    notices = hide_the_notices(shard)
     for name in ("etcd", "n1"):
         shard.run("cluster", "start", name, check=False)
     assert not leader_or_reason(shard, "n1", "has not gained a member")

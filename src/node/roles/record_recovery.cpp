@@ -34,12 +34,18 @@ std::uint64_t last_announced(const Notices& notices) {
   return 0;
 }
 
-// The repository must answer only if a member is missing, as for the archive.
+bool is_there(repo::Repository& repository, const std::stop_token& stop) {
+  const TimeLimit limit(kPatience, stop);
+  return repository.connect(limit.token()) && repository.read_shard_id(limit.token());
+}
+
+// The repository may be away unless a member is missing, as for the archive. One that is there must be heard.
 Result<Notices> read_repositorys_notices(Links& links, const Losses& losses, const std::stop_token& stop) {
-  if (!links.repo.repository() || losses.repository) return Notices();
-  const TimeLimit limit(losses.members.empty() ? kPatience : kLongestRead, stop);
-  Result<Notices> notices = repo::read_notices(*links.repo.repository(), limit.token());
-  if (notices || losses.members.empty()) return notices.value_or(Notices());
+  const auto& repository = links.repo.repository();
+  if (!repository || losses.repository || (losses.members.empty() && !is_there(*repository, stop)))
+    return Notices();
+  Result<Notices> notices = repo::read_notices(*repository, TimeLimit(kLongestRead, stop).token());
+  if (notices) return notices;
   return fail(ErrorCode::kUnavailable,
               "the repository may know of later members, and cannot be read: {}. Bring it back, or if it is "
               "gone for good, pass --without-repository",
