@@ -6,6 +6,8 @@ A row is *fixed* if the linked entry has a fix and its test is in the tree; thos
 An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" is a judgement from the manual, unless the row names code or a trial. "Unexplained" means that a failure left too little to find its cause.
 Its loosened checks are in [an entry of their own](loosened-checks.md).
 
+Where a row here says "no test", [the known issues](../docs/known-issues.md) are the later word.
+
 | Subject | Outcome |
 |---|---|
 | A page is lost with its version | [Fixed](bugs/full-disk-dropped-the-version-digests.md) for a full disk. Open from before the upgrade: `test_open_storage.py` |
@@ -13,7 +15,7 @@ Its loosened checks are in [an entry of their own](loosened-checks.md).
 | etcd goes back within seconds | [Fixed](bugs/etcd-went-back-within-five-seconds.md) |
 | A copy expires the original's backups | [Fixed](bugs/copy-of-whole-disks-expired-backups.md) |
 | A single node leads on an older folder | [Fixed](bugs/single-node-led-on-an-older-folder.md), unless its whole machine goes back |
-| A primary is cloned with its memory | Open (no test) |
+| A primary is cloned with its memory | [Open](bugs/a-clone-with-its-memory.md); its test is of the models |
 | etcd goes back with its memory | Open (no test). For a snapshot, see [the new rule](keeping-rivals-apart.md) and `test_open_rivals.py` |
 | 0.4.0 expires a kept backup | [Fixed](bugs/old-expiry-took-kept-backups.md) once the upgrade is finished. Open before (no test) |
 | Salvage misses a key that was inserted again | [Fixed](bugs/salvage-missed-truncated-rows.md) |
@@ -30,7 +32,7 @@ Its loosened checks are in [an entry of their own](loosened-checks.md).
 | A known gap lets log go | [Fixed](bugs/known-gap-let-log-go.md) |
 | An old copy of the second repository | [Fixed](bugs/stale-second-passed-on-standbys.md) |
 | A copied shard passes the second's pin | [Fixed](bugs/a-copy-took-the-second.md) for a copy whose nodes have all moved. A copy that passes for the original is the known issue of clones. By reading |
-| An idle original that cannot leave a pulse | Open, by reading; no test. It has a row in the known issues |
+| An idle original that cannot leave a pulse | [Open](bugs/forced-failover-of-a-copy-claims.md): `test_a_forced_failover_of_a_copy_claims_nothing` |
 | An unreadable `notice` forgets another region | `NoticeFile` takes it for an open notice, not for none. If every node of a left-out region loses that file, the region is as if it had never heard, which is open: `test_open_regions.py`. By reading |
 | A member that was declared lost runs on | Open, like the region |
 | A clock that was wrong from the start | Not a bug: `--to-time` goes [by the primary's clock](../docs/restore.md). By reading |
@@ -43,7 +45,7 @@ Its loosened checks are in [an entry of their own](loosened-checks.md).
 | `nextval` on an identity's sequence | [Fixed](bugs/a-role-without-rights-could-write.md) |
 | A stream outlives its certificate | Not a bug: a standby proves itself by `peer_secret` |
 | A deleted key stays as a fence | [Fixed](bugs/deleted-key-stayed-as-a-fence.md), but for a very tall tree or a full disk: `test_open_storage.py` |
-| Large packets are dropped one way | Open: `test_a_primary_notices_lost_packets_though_its_own_probes_pass`. In one run nothing was saved for 40 s, and `status` said healthy. With the fault on all connections, that test passes |
+| Large packets are dropped one way | [Fixed](bugs/large-packets-on-the-standbys-connections.md), unless the standbys run 0.5.0 |
 | A loop holds its worker | No such loop is known: `scans_never_yield` was right in [the run of the outside scripts](checks-0.6.0.md). Not run again |
 | A crash between a notice and its change | Open (no test): an election may wait |
 | A bad sector in a file of one block | Not a bug: a damaged node may stop serving, and this one names the error. By reading |
@@ -51,7 +53,7 @@ Its loosened checks are in [an entry of their own](loosened-checks.md).
 | A single node's damaged last pulse | Open (no test that fails) |
 | A deferred key gives a false `23503` | [Fixed](bugs/a-deferred-key-was-checked-too-early.md) |
 | The archive's delay after an election | [Fixed](bugs/archive-delay-began-at-the-election.md) |
-| A new function before the upgrade is finished | Open (no test) |
+| A new function before the upgrade is finished | [Open](bugs/a-newer-function-stops-0.4.0.md), with a test |
 | Memory grows with changes of role | Open (no test) |
 | An interrupted expiry of 0.4.0 | Open, with a test. To take a marked backup that is not whole for expired would hide damage in a copy that is sent no removals |
 | A starved standby grows the pages | Open (no test) |

@@ -11,7 +11,7 @@ Its loosened checks are in [an entry of their own](loosened-checks.md).
 | A single node leads on an older folder | [Fixed](bugs/single-node-led-on-an-older-folder.md), unless its whole machine goes back |
 | etcd goes back with its memory | Open (no test) |
 | A copy expires the original's backups | [Fixed](bugs/copy-of-whole-disks-expired-backups.md) |
-| A primary is cloned with its memory | Open (no test) |
+| A primary is cloned with its memory | [Open](bugs/a-clone-with-its-memory.md); its test is of the models |
 | A new pack is not read back | [Fixed](bugs/pack-was-not-read-back.md) |
 | An old second repository after a restart | [Fixed](bugs/stale-second-passed-after-a-restart.md) |
 | A repository is swapped there and back within a request | The swap still goes unseen. But nodes now [keep log that the archive lacks](bugs/known-gap-let-log-go.md) until it is back. By reading |

@@ -28,6 +28,32 @@ Those of rows 144 to 244 and 250 ran again on `54f4feda`, and 169 of 173 were ri
 Nine scripts were carried over: those three, and the six others above whose set-up failed. All were right in one run on `5fa31af9`.
 Only three of the copies were seen to fail on the release that had their bug: those of the slot, the catch-up and the foreign page. The short listing had failed its set-up because end marks are now written under load.
 
+All 390 ran once more on `5e8d6852`, at a load of about 100, and 369 were right. The script of asyncpg and that of plain reports are now among those.
+
+| Not right | Why |
+|---|---|
+| The nine that were carried over | Their copies were all right on `03cab223` |
+| Six for a shard of 2 TiB | As above |
+| `long_calls_never_yield`, `scans_never_yield`, `replay_lag_unbounded`, `table_lock_queue_cubic` | Each missed a time on the overloaded machine, so these runs show nothing either way |
+| `full_disk_never_resumes`, `older_control_file_skips_rewind` | Their set-up failed there: the disk did not fill in time, and the new primary closed a connection. A second try of the latter met a port in use |
+
+## The last code
+
+All ran on `03cab223`, at a load of 100 to 170. One fix of the product came later, [for `recover-etcd`](bugs/recovery-asked-too-few-about-members.md#notices-that-could-not-be-read).
+
+| What | How much | Failed |
+|---|---|---|
+| The torture run, from seeds 41 and 44 | Two shards side by side for 15 minutes: 598 faults and 115,062 acknowledged writes | None |
+| The simulation: usual acts, rollbacks, rivals, on demand | 66, 54, 103 and 29 seeds from 910000, in ten minutes each | None |
+| A record of clients' requests, judged by the outside check of clients | One seed, in three parts | No rule broke in two parts, of which one was cut short. The part on losses ran out of time in a rollback, and its judge could not read that record |
+
+That record judged at least a clause of 56 of the core's 168 promises, 32 of the 137 on backups, and 129 of the 153 on SQL.
+Eight earlier records, on `9862575e`, judged 68, 50 and 129, and showed no fault of the product. **None of this is the hour that was asked for.**
+
+On two cores, the 94 files of Python tests that are new since 0.5.0 ran on `be1d9953`, with their data in memory. 387 tests passed, and 54 failed as expected.
+One failed: `test_a_forced_failover_of_a_copy_claims_nothing`, before `54039768` made it wait for a stored count. It then passed twelve times on two cores.
+The older files and the C++ tests were not run on two cores, apart from [two fault runs](bugs/a-fault-run-called-a-slow-shard-stuck.md).
+
 ## New seeds
 
 All ran on `365a9121`.

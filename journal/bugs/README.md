@@ -8,30 +8,47 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A barred node held payments back](a-barred-node-held-payments-back.md)
 - [A barred node was removed with the only other copy](a-barred-node-left-with-the-second-copy.md)
 - [A row that a batch handed back had another partition's `tableoid`](a-batch-gave-a-row-another-tableoid.md)
+- [A cascade failed before its child's trigger had run](a-cascade-failed-before-its-childs-trigger.md)
+- [A catch-up left a crash many times `redo_distance` to replay](a-catch-up-outran-redo-distance.md)
 - [A check kept the old default of an argument](a-check-kept-an-old-default-argument.md)
+- [A clean stop removed a single node's only witness](a-clean-stop-removed-the-only-witness.md)
 - [A clone copied a standby's wrong pages](a-clone-copied-a-wrong-standby.md)
+- [A machine that is cloned with its memory passes for the original (open)](a-clone-with-its-memory.md)
 - [`pause` or `node bar` made an old record look current](a-command-made-an-old-record-current.md)
 - [A commit without a time passed for a forked log](a-commit-without-a-time-passed-for-a-fork.md)
+- [A concurrent build of an index failed beside `VACUUM FULL`](a-concurrent-build-failed-beside-vacuum-full.md)
+- [A condition outside an `EXCEPT` was tested before it](a-condition-ran-before-except.md)
 - [A copy of a shard could take over the second repository](a-copy-took-the-second.md)
 - [A count that went into an old copy made it the repository](a-count-went-into-an-old-copy.md)
 - [A crash left no trace in the log](a-crash-left-no-trace.md)
+- [A standby that was cut off outlived a rollback](a-cut-off-standby-outlived-a-rollback.md)
 - [A default partition took a newer sibling's row](a-default-partition-took-a-siblings-row.md)
 - [A deferred key was checked in the turn of its row's first write](a-deferred-key-was-checked-too-early.md)
 - [A deferred replica trigger stopped a truncation](a-deferred-replica-trigger-stopped-a-truncation.md)
 - [A `DO` ended the transaction of a procedure in SQL](a-do-ended-a-procedure-in-sql.md)
+- [A domain's check could not use some composite types](a-domain-could-not-use-some-composite-types.md)
+- [A dump fails after a rollback past `MAXVALUE`](a-dump-fails-past-maxvalue.md)
+- [`pg_dump -C` after `REVOKE TEMPORARY` does not load into a shard](a-dump-with-create-does-not-load.md)
 - [A failed rollback left a primary that could not write to etcd without clients](a-failed-rollback-stranded-the-primary.md)
 - [A write that failed had returned rows](a-failed-write-returned-rows.md)
 - [A failover between the parts of a first copy stopped it](a-failover-between-parts-stopped-a-first-copy.md)
 - [A far standby added up to 32 seconds to a failover](a-far-standby-slowed-a-failover.md)
+- [A fault run called a slow shard stuck](a-fault-run-called-a-slow-shard-stuck.md)
+- [0.5.0 changed the function of an index that it could not parse](a-fence-hid-an-indexs-function.md)
+- [`t.f` for `f(t)` gives `42703`](a-field-and-a-function-do-not-pass-for-each-other.md)
 - [A filtered commit silenced its stream](a-filtered-commit-silenced-its-stream.md)
 - [A finished call to a folder counted as abandoned](a-finished-call-counted-as-abandoned.md)
 - [A first copy hung the PostgreSQL that it moved from](a-first-copy-hung-its-publisher.md)
 - [A first copy needed the right to every column](a-first-copy-needed-every-column.md)
 - [A first copy took a third connection for replication](a-first-copy-took-a-third-sender.md)
+- [A first machine forgot that its shard had grown](a-first-machine-forgot-its-standbys.md)
+- [The first node of a shard with standbys needed a folder for marks](a-first-node-needed-a-mark.md)
 - [A first standby served while writes were saved on one disk](a-first-standby-served-beside-one-disk.md)
+- [A change of members that every witness has forgotten (open)](a-forgotten-change-of-members.md)
 - [A fresh copy of the repository passed for it](a-fresh-copy-of-the-repository.md)
 - [A node with a full disk freed its log, and then took an old copy of the repository](a-full-disk-forgot-the-count.md)
 - [A full etcd kept a restarted standby from serving](a-full-etcd-kept-a-standby-from-serving.md)
+- [A lagging standby with a full disk holds an election up (open)](a-full-standby-holds-an-election-up.md)
 - [A generated column was filled from the previous row](a-generated-column-read-the-previous-row.md)
 - [A procedure that had committed got an error that invites a retry](a-half-committed-call-invited-a-retry.md)
 - [`WHEN OTHERS` caught the engine's own refusal](a-handler-caught-the-engines-refusal.md)
@@ -46,7 +63,9 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A publisher's lagging standby hid a slot that had moved on](a-lagging-standby-hid-a-moved-slot.md)
 - [A primary that had lost everything else could not go on](a-last-primary-could-not-give-up-its-witnesses.md)
 - [A late acknowledgement revived a deposed primary](a-late-answer-revived-a-primary.md)
+- [A removal that landed late excused an older disk](a-late-removal-excused-an-older-disk.md)
 - [A region that was left out acknowledged writes](a-left-out-region-took-writes.md)
+- [`LOCK` of one partition holds up statements through its parent](a-locked-partition-holds-up-its-siblings.md)
 - [An accepted loss or a restore forgot younger slots](a-loss-or-a-restore-forgot-younger-slots.md)
 - [A lost answer stops PostgreSQL's first copy](a-lost-answer-stops-postgresqls-first-copy.md)
 - [A single node whose marks were gone led on an older folder](a-missing-mark-passed-for-none.md)
@@ -57,13 +76,19 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A new primary dropped a live session's temporary table](a-new-primary-dropped-a-live-temporary-table.md)
 - [A new publication shut every client out of the nodes of 0.5.0](a-new-publication-shut-old-nodes.md)
 - [A new role could see and stop the sessions of a dropped namesake](a-new-role-reached-its-namesakes-sessions.md)
+- [A newer function keeps 0.4.0 from writing a table](a-newer-function-stops-0.4.0.md)
+- [A partition key changed its meaning in the upgrade](a-partition-key-changed-its-meaning.md)
 - [A partition lost its own `NOT NULL`](a-partition-lost-its-own-not-null.md)
 - [A partition's key was matched as a whole row](a-partitions-key-was-matched-as-a-whole-row.md)
+- [A plain role cannot publish several busy tables at once](a-plain-role-cannot-publish-busy-tables.md)
 - [A subscription did not notice a publisher that went back on its timeline](a-publisher-went-back-on-its-timeline.md)
 - [A subscriber kept commits that its publisher had lost](a-publishers-failover-went-unnoticed.md)
+- [At `REPEATABLE READ`, a qualified name gives `40001` for a newer namesake](a-qualified-name-meets-a-newer-namesake.md)
 - [After recover-etcd, the election waited for a repository that was declared lost](a-recovered-etcd-waited-for-a-lost-second.md)
 - [A refused certificate still cut etcd off](a-refused-certificate-cut-etcd-off.md)
+- [A refused `restore --reuse` grows the folder that it "left as it is"](a-refused-restore-grows-its-folder.md)
 - [The removal that status advised let an election pass over saved writes](a-removal-ended-an-elections-doubt.md)
+- [A removal without a primary left no mark](a-removal-without-a-primary-left-no-mark.md)
 - [A replaced table got no more changes](a-replaced-table-left-its-subscription.md)
 - [A replaced trigger stayed disabled in partitions](a-replaced-trigger-stayed-off-in-partitions.md)
 - [A replacement's member of etcd was never noted](a-replacements-etcd-was-never-noted.md)
@@ -80,11 +105,17 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A role without rights could write, and finish an upgrade](a-role-without-rights-could-write.md)
 - [A rollback to before a subscription's first start hid a gap](a-rollback-before-a-subscriptions-first-start.md)
 - [After a rollback, a returning node's lost numbers were given again](a-rollback-hid-lost-numbers.md)
+- [After a rollback to a restored folder, the other nodes resync](a-rollback-to-a-folder-costs-a-resync.md)
 - [After a rollback, writes waited for another node's resync](a-rollback-waited-for-a-whole-resync.md)
 - [Between one member and two, an older folder led](a-second-member-hid-an-older-folder.md)
 - [After a second rollback, the given-up time was answered](a-second-rollback-left-the-past-readable.md)
+- [A second update of a child did not hold its parent](a-second-update-did-not-hold-the-parent.md)
+- [A set-returning function ran once for each column](a-set-function-ran-once-for-each-column.md)
+- [A set-returning call in an unused field adds rows](a-set-in-an-unused-field-adds-rows.md)
 - [A setting for each row outgrew memory](a-setting-for-each-row-outgrew-memory.md)
+- [A single node's disk takes its last writes with it](a-single-nodes-disk-takes-its-last-writes.md)
 - [A slow clock hid the times that a rollback gave up](a-slow-clock-shortened-what-a-rollback-gave-up.md)
+- [A slow repository hid that a single node had grown](a-slow-repository-hid-a-shards-growth.md)
 - [A stale check of a deferred key superseded a later write's](a-stale-check-superseded-a-later-one.md)
 - [A stall hid part of a step of the clock](a-stall-hid-part-of-a-step-of-the-clock.md)
 - [A stall of the watcher passed for the silence of the watched](a-stall-passed-for-silence.md)
@@ -102,10 +133,13 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A test of object lock failed once](a-test-of-object-lock-failed-once.md)
 - [A torture run lost its session while it made the ledger](a-torture-run-lost-its-session-in-its-set-up.md)
 - [A trigger changed the partitions that a cascade was writing](a-trigger-changed-partitions-during-a-cascade.md)
+- [A truncation during a first copy stopped the subscription](a-truncation-stopped-a-first-copy.md)
 - [A subscription's truncation undid `SET CONSTRAINTS`](a-truncation-undid-set-constraints.md)
+- [`timestamptz(x, 3)` gives `42883`](a-type-called-with-a-precision.md)
 - [A very long timeout overflowed](a-very-long-timeout-overflowed.md)
 - [A view's text called a later overload, or had a constant rounded](a-views-text-was-bound-anew.md)
 - [A time of day in a view killed the nodes of 0.4.0](a-views-time-of-day-killed-old-nodes.md)
+- [A waiting node refused the failover that it advised](a-waiting-node-refused-the-advised-failover.md)
 - [A rollback that had waited for its answer undid another](a-waiting-rollback-undid-another.md)
 - [A whole row passes for a partition's key](a-whole-row-passes-for-a-partitions-key.md)
 - [`node replace` broke a settings file with a wrapped list](a-wrapped-setting-was-cut-in-two.md)
@@ -116,10 +150,14 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [`node add` of a member that was down dropped that one's own settings](adding-a-member-again-dropped-its-settings.md)
 - [Advice about expired log could not be followed](advice-about-expired-log.md)
 - [At REPEATABLE READ, pg_advisory_unlock answered without a proof](advisory-unlock-had-no-proof.md)
+- [A leaf whose neighbour could not be read stopped all clean-up](an-absent-neighbour-stopped-all-clean-up.md)
 - [The states of a user's aggregate had no budget](an-aggregates-states-had-no-budget.md)
 - [An attached table's backlog breaks its bounds](an-attached-tables-backlog-breaks-its-bounds.md)
 - [An election waited for a standby's replay](an-election-waited-for-a-standbys-replay.md)
 - [What an index's function gave could change](an-indexs-function-changed-under-it.md)
+- [A view of 0.4.0 that groups by a domain's cast does not load](an-old-view-that-groups-by-a-cast-does-not-load.md)
+- [An older etcd passed for damage on the node's disk](an-older-etcd-passed-for-damage.md)
+- [A body that names an unknown condition leaks a block](an-unknown-condition-leaks-a-block.md)
 - [An upgrade doubled the rows of an attached table](an-upgrade-doubled-an-attached-table.md)
 - [A verification of an abandoned history cleared a failure of the present one](another-history-cleared-a-failure.md)
 - [Answers that left without their proof](answers-without-proof.md)
@@ -129,6 +167,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [What an abandoned history had archived counted for the new one](archived-mark-outlived-its-history.md)
 - [A test's fault action ran on after the test had ended](armed-fault-outlived-by-its-action.md)
 - [An array was taken for a key to read ahead (already mended)](array-taken-for-a-key.md)
+- [asyncpg could not send a composite value that holds another](asyncpg-could-not-send-nested-rows.md)
 - [`ATTACH` let rows change under `SHARE` and `ACCESS EXCLUSIVE`](attach-slipped-past-table-locks.md)
 - [Found by the audit](audit.md)
 - [`backup create` failed while the first repository was away, beside a second](backup-by-hand-ignored-the-second.md)
@@ -177,6 +216,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An interrupted expiry left old versions in a bucket for good](cut-expiry-left-old-versions.md)
 - [A cut listing of versions brought expired objects back](cut-listing-of-versions.md)
 - [A cut-off standby held its consumers](cut-off-standby-held-consumers.md)
+- [Spaces that a column had cut stopped a subscription](cut-spaces-stopped-a-subscription.md)
 - [Damage that `compare` found stayed, and damaged patches were not found](damage-that-compare-found.md)
 - [Damage in the last flush passed for a torn write](damaged-last-flush-passed-for-torn.md)
 - [A damaged report let an older "passed" stand](damaged-report-was-skipped.md)
@@ -229,12 +269,14 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Expiry by hand removed monthly backups](expiry-by-hand-missed-settings.md)
 - [After a deep rollback, new log counted as expired](expiry-cut-had-no-timeline.md)
 - [Expiry made a clock that had fallen behind pass for one that was put right](expiry-excused-a-step-of-the-clock.md)
+- [`backup expire --repo` missed what every node's file asked for](expiry-from-afar-missed-the-files.md)
 - [Expiry deleted a backup after one bad answer](expiry-on-one-bad-answer.md)
 - [An expiry during a rollback removed the only backup of the new history](expiry-took-a-rollbacks-backup.md)
 - [Expiry deleted whatever lay under `backups/`](expiry-took-others-files.md)
 - [Expiry took a missing pulse for no replica](expiry-without-a-pulse.md)
 - [Expiry's mark hid whole backups in a copy of the repository](expirys-mark-hid-backups-in-a-copy.md)
 - [Failed backups kept a repository full](failed-backups-filled-the-repository.md)
+- [The election after a failed forced failover left archived writes out](failed-forced-failover-dropped-the-archive.md)
 - [Making folders turned an I/O error into "no such file"](failed-stat-in-making-folders.md)
 - [A failover or a restart waited for a whole copy](failover-waited-for-a-copy.md)
 - [`compare` named sound pages after a write that a full disk cut short](false-damage-on-a-full-disk.md)
@@ -247,6 +289,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A first copy waited for a paused publisher](first-copy-waited-for-paused-publisher.md)
 - [A first copy with triggers never ended](first-copy-with-triggers-never-ended.md)
 - [A killed expiry left the versions of its first removal](first-removal-left-its-versions.md)
+- [The forced failover of a copy claims the repository of a silent original](forced-failover-of-a-copy-claims.md)
 - [A forced failover read the wrong history of the archive, or too little of it](forced-failover-read-the-wrong-archive.md)
 - [A forced failover undid a rollback](forced-failover-undid-a-rollback.md)
 - [A former owner kept its rights](former-owner-kept-rights.md)
@@ -280,6 +323,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A parameter without a type did not take its domain](inferred-domain-was-ignored.md)
 - [`init` froze credentials that were to be renewed](init-froze-renewed-credentials.md)
 - [`backup init` lost its guard in the restart that upgrades](init-guard-needed-a-note.md)
+- [An interrupted expiry of 0.4.0 leaves broken backups](interrupted-expiry-of-0.4.0.md)
 - [An interrupted rewind became a resync](interrupted-rewind-became-resync.md)
 - [JDBC's `CallableStatement` failed](jdbc-calls-failed.md)
 - [JSON could be built deeper than it can be read, and then killed the node](json-was-built-past-its-depth.md)
@@ -290,6 +334,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Nodes deleted log that no repository could give back](known-gap-let-log-go.md)
 - [A renamed label kept its old name](label-kept-its-old-name.md)
 - [A lagging standby grew every node's pages, or failed its queries](lag-cost-pages-or-queries.md)
+- [Large packets were lost only on the standbys' connections](large-packets-on-the-standbys-connections.md)
 - [A role that may write nothing cannot fill a large temporary table](large-temporary-table-is-refused.md)
 - [The command of 0.5.0 cannot release a backup that 0.6.0 has kept](last-release-cannot-release.md)
 - [A late mount, or a failed `stat`, deleted the log](late-mount-deleted-the-log.md)
@@ -341,6 +386,8 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [One bad sector left a standby unusable, if the merger met it](merged-neighbours-counted-as-damaged.md)
 - [Three differences from PostgreSQL in migrations](migrations-differed.md)
 - [Missed log took the room that its own replay needed](missed-log-took-the-room-of-its-pages.md)
+- [A node that has missed a rollback may not fit its own disk](missed-rollback-did-not-fit.md)
+- [Five more states in which writes wait for a witness](more-waits-beside-a-restarted-etcd.md)
 - [A kept backup that was moved to cold storage lost its log](moved-backup-lost-its-log.md)
 - [After a fence had moved often, `discarded` showed no values](moved-fences-hid-discarded-values.md)
 - [A node that got a new address never rejoined the shard's own etcd](moved-node-kept-its-etcd-data.md)
@@ -353,7 +400,9 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A new resync carried on from an old one, and left damage](new-resync-resumed-an-old-one.md)
 - [A new second repository forgot a step of the clock](new-second-forgot-clock-steps.md)
 - [A partitioned parent's newer row gave `23503`](newer-row-of-a-partitioned-parent.md)
+- [A shard that was restored on demand took no scheduled backup](no-backup-while-restored-on-demand.md)
 - [The schedule stopped while the first repository was away](no-backup-while-the-first-was-away.md)
+- [A disk with no free byte gives little room back](no-free-byte-frees-no-room.md)
 - [A node without a zone passed for another zone](no-zone-passed-for-another.md)
 - [A node from before a rollback led without its resync](node-from-before-a-rollback-led.md)
 - [Nodes started although their new second repository had no key](node-started-beside-a-keyless-second.md)
@@ -366,6 +415,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A check and a view of 0.5.0 stopped working](old-checks-and-views-were-refused.md)
 - [An old snapshot's function or view ran with the rights of today's owner](old-code-ran-with-a-new-owners-rights.md)
 - [After an etcd with users had lost its data, `recover-etcd` timed out until the nodes restarted](old-etcd-token-blocked-recovery.md)
+- [An older expiry removes a backup that was kept before the upgrade was finished](old-expiry-before-the-upgrade-is-finished.md)
 - [The expiry of 0.4.0 removed a kept backup](old-expiry-took-kept-backups.md)
 - [The words of an old index did not show that its results had changed](old-index-hid-its-changed-meaning.md)
 - [What `EXECUTE` named in an old index could change](old-index-with-execute-was-unguarded.md)
@@ -423,9 +473,11 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [`pg_locks` left out tables and waits for rows](pg-locks-left-out-tables.md)
 - [The pinned log of a possible original passes for expired](pinned-log-passes-for-expired.md)
 - [After CREATE INDEX CONCURRENTLY, a pipeline ran on at READ COMMITTED](pipeline-kept-the-builds-isolation.md)
+- [A plain finding counts in an encrypted repository, whoever wrote it](plain-findings-can-be-forged.md)
 - [An encrypted repository had plain reports, and expiry by hand left no audit line](plain-reports-and-unlogged-expiry.md)
 - [A plain repository could not move to an encrypted one](plain-repository-could-not-move.md)
 - [A portal took its snapshot at its first Execute](portal-snapshot-came-late.md)
+- [PostgreSQL refuses the dump of a view that groups by the narrower side of `USING`](postgres-refuses-a-view-grouped-by-a-side-of-using.md)
 - [A prepared statement gave new columns under their old names](prepared-columns-mislabelled.md)
 - [A prepared query of the past took today's types](prepared-query-of-the-past-took-todays-types.md)
 - [A primary that could save nothing kept its clients, or its role](primary-without-etcd-stayed.md)
@@ -445,7 +497,10 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [`recover-etcd --without` left out the only node that had something](recover-etcd-left-out-a-sole-holder.md)
 - [`recover-etcd` took a running, empty node for silent](recover-etcd-missed-an-empty-node.md)
 - [After `recover-etcd --without`, standbys that lagged elected a primary without the holder of saved writes](recovered-record-trusted-laggards.md)
+- [`recover-etcd` asked a node of 0.5.0 beside upgraded ones](recovery-asked-an-older-node.md)
+- [`recover-etcd` asked too few witnesses about changes of members](recovery-asked-too-few-about-members.md)
 - [`recover-etcd` passed over a change of members that a machine recalled](recovery-passed-over-a-marked-change.md)
+- [`recover-etcd` took an empty node for a whole disk](recovery-took-an-empty-node-for-whole.md)
 - [A change that a full etcd refused stayed in doubt](refused-swap-stayed-in-doubt.md)
 - [A table that an index's function named in a literal could be replaced](regclass-literal-in-an-index.md)
 - [Two regular expressions differed from PostgreSQL's](regular-expressions-differed.md)
@@ -483,6 +538,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A restore ended early in silence](restore-ended-early-in-silence.md)
 - [A restore from the second repository failed although it was given the key](restore-from-the-second-ignored-its-key.md)
 - [`restore` refused a folder that had only an empty disk for its log](restore-refused-an-empty-log-disk.md)
+- [A restore may not fit the disk that its data came from](restore-takes-a-page-for-each-value.md)
 - [A restore trusted a repository that was behind](restore-trusted-a-lagging-repository.md)
 - [A restore used an incremental that had failed verification](restore-used-a-doubted-incremental.md)
 - [A restored shard whose first primary was lost early never archived](restored-shard-never-archived.md)
@@ -513,6 +569,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A return to an old history moved an unrelated sequence](rollback-moved-a-strangers-sequence.md)
 - [A quick rollback outran its signal](rollback-outran-its-signal.md)
 - [A rollback made a copied shard pass for the original](rollback-settled-a-copy.md)
+- [A rollback warned of a sequence that came and went](rollback-warned-of-a-freed-sequence.md)
 - [A standby that could not read etcd took a rollback for a failover](rollback-was-followed-without-etcd.md)
 - [A ROLLUP turned wrong once it had been sent with another literal](rollup-lost-its-keys-to-a-shared-shape.md)
 - [The room of a standby that may not save writes admitted them](room-of-an-ineligible-standby.md)
@@ -531,6 +588,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Salvage failed on a key beyond its old type](salvage-failed-on-a-key-beyond-its-old-type.md)
 - [Salvage's statements failed for tables that refer to each other](salvage-failed-on-mutual-keys.md)
 - [Salvage failed while a node of 0.5.0 led](salvage-failed-under-the-last-release.md)
+- [Salvage ignored a sequence that was set back](salvage-ignored-a-sequence-that-was-set-back.md)
 - [Salvage missed a foreign key that came and went](salvage-missed-a-key-that-came-and-went.md)
 - [Salvage missed the rows of a truncated partition](salvage-missed-a-truncated-partition.md)
 - [Salvage missed a younger foreign key's cascade](salvage-missed-a-younger-foreign-key.md)
@@ -552,6 +610,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A second repository waited for each old chunk](second-repository-waited-for-each-old-chunk.md)
 - [No scheduled verification read the second repository](second-was-never-verified.md)
 - [A second zone served before it saved writes](second-zone-served-without-a-seat.md)
+- [Sequences repeat numbers beyond their leap](sequences-repeat-beyond-the-leap.md)
 - [Bugs in sessions and calls that 0.2.1 shipped](sessions-and-calls.md)
 - [A function's `SET` clause undid a plain `SET`](set-clause-undid-a-plain-set.md)
 - [`ROLLBACK TO` undid more `SET CONSTRAINTS` than PostgreSQL does](set-constraints-in-savepoints.md)
@@ -576,7 +635,10 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Eleven small differences from PostgreSQL in queries](small-differences-in-queries.md)
 - [Five small differences from PostgreSQL in routines](small-differences-in-routines.md)
 - [Dead values of 2 to 4 KiB filled the disk for good](small-values-were-not-collected.md)
+- [Some window frames, and changes of nested partitions, take quadratic time](some-statements-take-quadratic-time.md)
+- [Sound shards that look as if etcd had gone back (open)](sound-shards-that-look-old.md)
 - [Bugs found by comparing with PostgreSQL](sql-differential.md)
+- [In a stable function, system views listed a table that was newer than its statement](stable-function-listed-a-newer-table.md)
 - [A stable function missed the rows of a refreshed view and of a new index](stable-function-missed-rows-of-newer-trees.md)
 - [A stable function misses a table that its statement has made](stable-function-misses-a-new-table.md)
 - [A stable function passed an old catalog on](stable-function-passed-on-an-old-catalog.md)
@@ -619,6 +681,8 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A test took log from before a swap of the repository for log from after it](test-took-older-log-for-newer.md)
 - [Tests of SQL and clients depended on the clock](tests-of-sql-met-failovers.md)
 - [A listing's last name passed for the archive's end](the-archives-end-had-one-witness.md)
+- [A node of 0.5.0 misreads two kinds of view that 0.6.0 makes](the-last-release-misreads-two-new-views.md)
+- [The past showed later commits after a crash, with a clock that was behind](the-past-after-a-crash-with-a-clock-behind.md)
 - [The past has a hole just before a rollback's target](the-past-has-a-hole-before-a-rollbacks-target.md)
 - [The rigs filled their own memory](the-rigs-filled-their-memory.md)
 - [The changelog's steps after a rollback spoiled sound nodes, and left a wrong backup in use](the-steps-after-a-rollback-fell-short.md)
@@ -627,11 +691,15 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Three small false errors](three-small-false-errors.md)
 - [Removing an overruled line undid `settings set`](tidied-files-undid-a-set-retention.md)
 - [Over TLS, psycopg waited for ever for the end of some answers](tls-answer-hung-drivers.md)
+- [`to_date` differed from PostgreSQL at its limits](to-date-differed-at-its-limits.md)
 - [Bugs found by the torture run](torture.md)
 - [A read-only transaction showed an unsaved payment](transaction-id-made-reads-provisional.md)
 - [After `TRUNCATE`, an index awaited a rebuild that never came](truncate-left-an-index-in-doubt.md)
 - [Clocks that were over a week behind gave a wrong restore](two-clocks-a-week-behind.md)
+- [Two commands at once could take both standbys of 0.5.0](two-commands-took-both-older-standbys.md)
 - [After the upgrade from 0.2.1, two constraints shared a name](two-constraints-one-name.md)
+- [Two costs that only long runs show](two-costs-that-only-long-runs-show.md)
+- [Two kinds of expression repeated their effects](two-expressions-repeated-their-effects.md)
 - [Two of the changelog's mending steps fell short](two-mending-steps-fell-short.md)
 - [Two publications dropped a partitioned table's updates](two-publications-dropped-updates.md)
 - [`SET CONSTRAINTS` and `pg_locks` differ from PostgreSQL in details](two-small-differences-in-codes-and-locks.md)

@@ -42,6 +42,18 @@ def test_a_term_that_both_arms_share_has_its_effects_once(lone_node, postgres):
         assert ours == [(1,)]
 
 
+@known_issue("a set-returning call runs before the field that it is in is found to be unused")
+def test_a_set_in_an_unused_field_adds_no_rows(lone_node, postgres):
+    def answer(conninfo):
+        sql(conninfo, "CREATE TYPE leg AS (n int, m int); CREATE TYPE posting AS (debit leg, id int)")
+        return sql(conninfo, "SELECT ((ROW(ROW(1, generate_series(1, 3)), 2)::posting).debit).n")
+
+    assert answer(postgres) == [(1,)]
+    ours = answer(lone_node.conninfo())
+    with shows_the_bug():
+        assert ours == [(1,)]
+
+
 @known_issue("a function of a row is not found as its field, nor a field as a function")
 @pytest.mark.parametrize(("written", "code"), [("t.twice", "42703"), ("n(t)", "42883")])
 def test_a_field_and_a_function_pass_for_each_other_or_are_refused(lone_node, postgres, written, code):
