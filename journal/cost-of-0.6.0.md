@@ -4,7 +4,7 @@
 
 **By the medians of three short runs, the top rate is 11% lower, and the primary spends 18% more processor time on a payment.**
 At 20,000 payments a second, p99 rose from 6.0 to 7.1 ms. Writes pause about 20 ms longer after a crash, and about 70 ms longer after a primary falls silent.
-A rejoin by rewind takes 0.14 s longer. A node's peak memory fell from 2.0 to 0.85 GiB. All six runs passed every check, and there were no others.
+A rejoin by rewind takes 0.14 s longer. A node's peak memory fell from 2.0 to 0.85 GiB. All six runs passed every check.
 
 | Median and range | 0.5.0 | 0.6.0 |
 |---|--:|--:|
@@ -27,6 +27,21 @@ A rejoin by rewind takes 0.14 s longer. A node's peak memory fell from 2.0 to 0.
 | Silence: rejoin, s | 0.16 (0.15 to 0.17) | 0.16 (0.15 to 0.21) |
 
 The rows for crash and silence cover six losses for each release. The others cover three drills.
+
+## The last code
+
+The same runs were repeated with 77393ea6 as 0.6.0, three of each in turn. All passed every check. **The top rate was then 21% lower.**
+
+| Median and range | 0.5.0 | 0.6.0 |
+|---|--:|--:|
+| Top rate, payments a second | 78,127 (73,075 to 79,108) | 61,465 (57,838 to 68,150) |
+| Flat out: the primary's µs for a payment | 140 (137 to 143) | 166 (159 to 171) |
+| Quiet: p99, ms | 6.21 (5.97 to 6.33) | 7.13 (6.59 to 8.03) |
+| Crash: a run's median pause in writes, s | 0.050 (0.050 to 0.053) | 0.067 (0.066 to 0.067) |
+| Silence: the same | 0.984 (0.982 to 0.986) | 1.060 (1.042 to 1.062) |
+| The virtual cores waited for the host, s | 2.8 (0.9 to 5.4) | 16.8 (11.4 to 66.7) |
+
+The host held 0.6.0 up longer in each of its runs, so part of that may not be the program's doing. The rest of this entry is about the first six runs.
 
 ## How sure this is
 

@@ -130,6 +130,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A successor whose clock was behind showed later commits](a-successors-clock-showed-later-commits.md)
 - [A swapped repository left a span that nothing restored](a-swapped-repository-left-a-span.md)
 - [The owner of a subscribed table became a superuser](a-table-owner-became-superuser-through-a-subscription.md)
+- [A test dropped a publication under a stream that had yet to end](a-test-dropped-a-publication-under-a-stream.md)
 - [A test of object lock failed once](a-test-of-object-lock-failed-once.md)
 - [A torture run lost its session while it made the ledger](a-torture-run-lost-its-session-in-its-set-up.md)
 - [A trigger changed the partitions that a cascade was writing](a-trigger-changed-partitions-during-a-cascade.md)

@@ -80,6 +80,9 @@ def test_a_sound_publisher_whose_slot_is_behind_passes_under_other_options(lone_
         lone_node.sql("ALTER SUBSCRIPTION s ENABLE")
         assert outcome(lone_node, source) == "caught up"
     lone_node.sql("ALTER SUBSCRIPTION s DISABLE")
+    # That only asks the stream to end. One that still met the drop would leave its error on show.
+    eventually("it has ended", lambda: not lone_node.sql("SELECT 1 FROM pg_stat_subscription WHERE pid > 0"))
+    eventually("the slot is free", lambda: not sql(source, "SELECT 1 FROM pg_replication_slots WHERE active"))
     sql(source, "CREATE PUBLICATION other FOR ALL TABLES; DROP PUBLICATION feed")
     sql(source, "INSERT INTO t VALUES (3)")
     for change in ("SET (slot_name = 'behind')", "SET PUBLICATION other", "ENABLE"):
