@@ -6,7 +6,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from harness import STEADY, LocalShard, eventually, require_tool, skip_outside_ci, tideline
+from harness import NO_HTTP_ANSWER, STEADY, LocalShard, eventually, require_tool, skip_outside_ci, tideline
 from postgres import running_postgres
 from real_shard import Machines
 from stored_shards import STORED, start_on, unpack
@@ -228,7 +228,7 @@ def s3(folder, spawn):
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
             return direct.open(f"http://{address}/minio/health/cluster").status == 200
-        except OSError:
+        except NO_HTTP_ANSWER:
             return False
 
     eventually("MinIO is ready", ready)

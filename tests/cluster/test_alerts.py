@@ -9,7 +9,7 @@ import urllib.request
 import psycopg
 import pytest
 import yaml
-from harness import ROOT, Payments, eventually, require_tool
+from harness import NO_HTTP_ANSWER, ROOT, Payments, eventually, require_tool
 
 RULES = ROOT / "docs/examples/alerts.yml"
 MINUTES = 300  # Longer than any rule waits.
@@ -31,7 +31,7 @@ class Monitor:
             labels = f'job="tideline",instance="{target}"'
             try:
                 text = self.opener.open(f"http://{target}/metrics", timeout=3).read().decode()
-            except OSError:
+            except NO_HTTP_ANSWER:
                 text = ""
             samples[f"up{{{labels}}}"] = float(bool(text))
             for name, own, value in re.findall(r"^(\w+)\{(.*)\} (\S+)$", text, re.MULTILINE):

@@ -1,6 +1,7 @@
 """Drives the `tideline` program as an operator would. The fixtures are in tests/conftest.py."""
 
 import contextlib
+import http.client
 import json
 import os
 import re
@@ -21,6 +22,8 @@ PROGRAM = Path(os.environ.get("TIDELINE_PROGRAM", ROOT / "build/bin/tideline"))
 SMALL = ("cache_size=64MiB", "log_buffer=8MiB", "archive_interval=100ms")
 STEADY = "failover_timeout=30s"  # No stall of the machine then moves a role. A crash still does, at once.
 PATIENCE_S = 90  # Only a hang takes this long.
+# A server that starts or stops may also break off in the middle of its answer.
+NO_HTTP_ANSWER = (OSError, http.client.HTTPException, json.JSONDecodeError)
 
 
 def tideline(*words, check=True, env=None, timeout=2 * PATIENCE_S):

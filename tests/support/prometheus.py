@@ -5,7 +5,7 @@ import urllib.parse
 import urllib.request
 
 import yaml
-from harness import ROOT, eventually, require_tool
+from harness import NO_HTTP_ANSWER, ROOT, eventually, require_tool
 
 from bench.tools import free_ports
 
@@ -36,7 +36,7 @@ class Prometheus:
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
             return json.load(direct.open(f"http://{self.address}/api/v1/{path}"))["data"]
-        except OSError:
+        except NO_HTTP_ANSWER:
             return None
 
     def value(self, expression):

@@ -10,7 +10,7 @@ import urllib.request
 from pathlib import Path
 
 import harness
-from harness import SMALL, Shard, eventually, set_flags, tideline
+from harness import NO_HTTP_ANSWER, SMALL, Shard, eventually, set_flags, tideline
 
 from bench.tools import free_ports
 
@@ -97,7 +97,7 @@ class Machines(Shard):
         trust = ssl.create_default_context(cafile=secrets / "ca.crt")
         trust.load_cert_chain(secrets / "tls.crt", secrets / "tls.key")
         etcd = http.client.HTTPSConnection(host, self.port(node) + port_offset, timeout=5, context=trust)
-        with contextlib.closing(etcd), contextlib.suppress(OSError):
+        with contextlib.closing(etcd), contextlib.suppress(*NO_HTTP_ANSWER):
             etcd.request("POST" if body else "GET", path, body)
             return json.load(etcd.getresponse())
         return None
