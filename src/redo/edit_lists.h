@@ -10,18 +10,7 @@
 
 namespace tideline {
 
-// Calls `visit` with each edit of a list, and the end of its record. A list is those two, over and over.
-template <class Visit>
-void for_each_listed(ByteView list, Visit visit) {
-  for (Decoder in(list); !in.finished();) {
-    const auto position = in.get<Lsn>();
-    const std::optional<Edit> edit = Edit::decode(in);
-    CHECK(edit.has_value());
-    visit(*edit, position);
-  }
-}
-
-// The memory that lists wait in. A block is used again as soon as its lists are gone. Thread-safe.
+// Where lists of copied edits wait. A block is used again as soon as its lists are gone. Thread-safe.
 class ListMemory {
  public:
   static constexpr std::size_t kBlockBytes = 256 * kKiB;

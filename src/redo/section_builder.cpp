@@ -1,7 +1,7 @@
 #include "redo/section_builder.h"
 
 #include "pages/body_check.h"
-#include "redo/edit_lists.h"
+#include "pages/pending.h"
 
 namespace tideline {
 namespace {
@@ -56,7 +56,7 @@ Result<> SectionBuilder::load_base(Section& section) {
 Result<> SectionBuilder::load_edited(Section& section, std::span<const ByteView> lists) {
   std::vector<PageBuffer> reads;
   for (const ByteView list : lists) {
-    for_each_listed(list, [&](const Edit& edit, Lsn position) {
+    for_each_copied(list, [&](const Edit& edit, Lsn position) {
       const std::size_t index = index_in(section, edit.page);
       Section::Page& page = section.pages[index];
       if (page.state != State::kAway || position <= page.position) return;
@@ -83,7 +83,7 @@ Result<> SectionBuilder::load_edited(Section& section, std::span<const ByteView>
 
 void SectionBuilder::apply(Section& section, std::span<const ByteView> lists) {
   for (const ByteView list : lists) {
-    for_each_listed(list, [&](const Edit& edit, Lsn position) {
+    for_each_copied(list, [&](const Edit& edit, Lsn position) {
       const std::size_t index = index_in(section, edit.page);
       Section::Page& page = section.pages[index];
       if (position <= page.position) return;
