@@ -89,24 +89,33 @@ bool has_truncate_triggers(const sql::Catalog& catalog, const sql::Table& table)
   });
 }
 
+// Nothing unless the column has a length or a precision.
+std::optional<sql::Type> limited_type_of(const sql::Table& table, const std::string& name) {
+  const auto column = table.find_column(name);
+  if (!column || table.columns[*column].type.modifier < 0) return std::nullopt;
+  return table.columns[*column].type;
+}
+
+sql::TypeId element_or_self(sql::Type type) {
+  return sql::is_array(type.id) ? sql::info_of(type.id).element : type.id;
+}
+
 // A cast that rounds a value as the column did when it took it.
 std::string rounding_of(const sql::Table& table, const std::string& name) {
-  const auto column = table.find_column(name);
-  if (!column || table.columns[*column].type.modifier < 0) return {};
-  const std::string type = sql::type_name(table.columns[*column].type);
+  const auto type = limited_type_of(table, name);
   // A cast would cut a string that the column refuses.
-  return type.starts_with("char") || type.starts_with("bit") ? "" : "::" + type;
+  if (!type || sql::is_collatable(type->id) || sql::is_bits(element_or_self(*type))) return {};
+  return "::" + sql::type_name(*type);
 }
 
 // A column with a longest length cuts spaces off a longer value. A cast cuts anything, so the rest must be
 // equal.
 std::string test_after_cutting(const sql::Table& table, const std::string& name, std::size_t parameter) {
-  const auto column = table.find_column(name);
-  const std::string type = column ? sql::type_name(table.columns[*column].type) : "";
-  if (!type.starts_with("character varying(")) return {};
+  const auto type = limited_type_of(table, name);
+  if (!type || element_or_self(*type) != sql::TypeId::kVarchar) return {};
   return fmt::format(
       "{0} = ${1}::{2} AND translate(concat({0}), '{3}', '') = translate(concat(${1}), '{3}', '')",
-      quoted_list({&name, 1}), parameter, type, type.ends_with("[]") ? " \"" : " ");
+      quoted_list({&name, 1}), parameter, sql::type_name(*type), sql::is_array(type->id) ? " \"" : " ");
 }
 
 // A missing column is for the statement to report.
@@ -122,8 +131,8 @@ bool has_one_spelling(sql::Representation kind) {
 
 // Such a column spells equal values alike, though the publisher's may not.
 bool is_padded(const sql::Table& table, const std::string& name) {
-  const auto column = table.find_column(name);
-  return column && sql::type_name(table.columns[*column].type).starts_with("character(");
+  const auto type = limited_type_of(table, name);
+  return type && element_or_self(*type) == sql::TypeId::kBpchar;
 }
 
 }  // namespace
