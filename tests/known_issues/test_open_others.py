@@ -4,7 +4,7 @@ import re
 import subprocess
 from pathlib import Path
 
-from harness import PROGRAM, STEADY, connect
+from harness import PROGRAM, STEADY
 from known_issues import known_issue, shows_the_bug
 
 
@@ -23,20 +23,3 @@ def test_a_standby_stays_within_its_memory(new_shard):
     most = most_memory_mib(shard, "n2")
     with shows_the_bug():
         assert most <= idle + 64 + 8 + out_of_order
-
-
-@known_issue("libpg_query loses a block whenever it is asked about an unknown condition")
-def test_a_body_with_an_unknown_condition_costs_no_memory(lone_node):
-    pid = (lone_node.dir / "n1.pid").read_text().split()[0]
-
-    def kib_after(session, attempts):
-        session.execute(f"""DO $$ BEGIN FOR i IN 1..{attempts} LOOP
-            BEGIN EXECUTE $do$ DO 'BEGIN RAISE no_such; END' $do$; EXCEPTION WHEN undefined_object THEN END;
-            END LOOP; END $$""")
-        return int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0])
-
-    with connect(lone_node.conninfo(), autocommit=True) as session:
-        before = kib_after(session, 5000)
-        grown = kib_after(session, 40_000) - before
-    with shows_the_bug():
-        assert grown < 600

@@ -3,9 +3,11 @@
 #include <pg_query.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <cstring>
 
 #include <algorithm>
+#include <utility>
 #include "base/bytes.h"
 #include "runtime/task.h"
 #include "sql/error.h"
@@ -208,7 +210,7 @@ std::optional<SqlError> Script::parse() {
 
 }  // namespace tideline::sql
 
-// The linker sends the library's two serialization calls here: see CMakeLists.txt.
+// The linker sends some of the library's calls here: see CMakeLists.txt.
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" std::size_t __wrap_pg_query__parse_result__get_packed_size(const PgQuery__ParseResult* result) {
   tideline::sql::current_copier->take(*result);
@@ -217,5 +219,19 @@ extern "C" std::size_t __wrap_pg_query__parse_result__get_packed_size(const PgQu
 extern "C" std::size_t __wrap_pg_query__parse_result__pack(const PgQuery__ParseResult* /*result*/,
                                                            std::uint8_t* /*out*/) {
   return 0;
+}
+
+// As in pg_query_internal.h, which needs PostgreSQL's own headers.
+struct PgQueryInternalParsetreeAndError {
+  void* tree;
+  char* stderr_buffer;
+  PgQueryError* error;
+};
+extern "C" PgQueryInternalParsetreeAndError __real_pg_query_raw_parse(const char* input);
+// pg_query_parse_plpgsql() never reads this buffer, and does not free it after an error.
+extern "C" PgQueryInternalParsetreeAndError __wrap_pg_query_raw_parse(const char* input) {
+  PgQueryInternalParsetreeAndError result = __real_pg_query_raw_parse(input);
+  std::free(std::exchange(result.stderr_buffer, nullptr));
+  return result;
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
