@@ -73,7 +73,7 @@ Eleven of the sixteen runs were clean, so this was not an hour without a differe
 | 50000, 51021 | [`to_date` at its limits](bugs/to-date-differed-at-its-limits.md) | Fixed |
 | 51009 | [A trigger's calls before `40001`](bugs/a-cascade-failed-before-its-childs-trigger.md) | Fixed |
 | 51018 | The same count, by reading because [a removed key](bugs/removed-key-at-repeatable-read.md) failed the statement one row sooner | Open |
-| 51018 | [`timestamptz(x, 3)`](bugs/a-type-called-with-a-precision.md) | Open |
+| 51018 | [`timestamptz(x, 3)`](bugs/a-type-called-with-a-precision.md) | Fixed |
 | 50000, 51000 | The test of untyped operands did not run, since the copy of the tests lacked the sources | No result |
 
 ### Fuzzing

@@ -1,9 +1,15 @@
-# A set-returning call in an unused field adds rows
+# A set-returning call in an unused field added rows
 
-**Open.** Found by the check of [the fix for repeated effects](two-expressions-repeated-their-effects.md), beside PostgreSQL 18.
+**Found by** the check of [the fix for repeated effects](two-expressions-repeated-their-effects.md), beside PostgreSQL 18.
 
-**How it shows.** `SELECT ((ROW(ROW(1, generate_series(1, 3)), 2)::posting).debit).n` gives three rows. PostgreSQL gives one. A plain `(ROW(1, generate_series(1, 3))).f1` is right.
+**How it showed.** `SELECT ((ROW(ROW(1, generate_series(1, 3)), 2)::posting).debit).n` gave three rows, and PostgreSQL gives one. So did `NULL::int + generate_series(1, 3)`, also in 0.5.0.
 
-**Cause,** by reading. PostgreSQL takes the field out of the row first, so the call is gone. Here set-returning calls are taken out of the targets before those are folded.
+**Cause.** PostgreSQL folds a target first, which can remove the call. Here set-returning calls were taken out of the targets before those were folded.
 
-**No fix was tried.** `test_a_set_in_an_unused_field_adds_no_rows` is expected to fail.
+**Fix.** A target that has such a call inside it is folded first. Folding takes a field out of a row that has one, as it does for a volatile row.
+
+**Not chosen.** Taking the field out while binding. That would have hidden the other fields from the check of grouping, and left the NULL.
+
+**Test.** The last queries of `tests/differential/cases/repeated_effects.sql`.
+
+**Cost.** None.

@@ -1,9 +1,13 @@
-# `timestamptz(x, 3)` gives `42883`
+# `timestamptz(x, 3)` gave `42883`
 
-**Open.** Found by `test_untyped_operands.py` within seeds 51018 to 51020. PostgreSQL has that function for its casts. A form that Tideline lacks should give `0A000`.
+**Found by** `test_untyped_operands.py` within seeds 51018 to 51020. PostgreSQL has that function for its casts. A form that Tideline lacks should give `0A000`.
 
-**Cause.** A type's name is taken for a cast only with one argument. With two it is sought among the functions.
+**Cause.** A type's name is taken for a cast only with one argument. With two it was sought among the functions.
 
-**Fix.** None was tried, since it was found after the last fixes.
+**Fix.** The names of seven types for which only PostgreSQL has such functions give `0A000` with more than one argument.
 
-**Test.** `tests/known_issues/test_open_small_differences.py`, expected to fail.
+**Not chosen.** An entry in the table of functions, which [hides the cast](a-refusal-hid-a-cast.md).
+
+**A first try** also listed `bit`, which has such a function here. A comparison of 48,920 calls and operators with 0.5.0 showed that, and no other loss.
+
+**Test.** `RefusalTest.ATypeCalledWithAPrecisionIsUnsupported`.

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "sql/expr/composites.h"
+#include "sql/expr/field_notation.h"
 #include "sql/expr/function.h"
 #include "sql/expr/node_binder.h"
 #include "sql/parser/nodes.h"
@@ -14,6 +15,10 @@ using enum TypeId;
 
 constexpr std::size_t kMaxArguments = 100;
 constexpr std::array kInternalFunctions = {kClockBound, kRowAsJson, kRowsAsJson, kArraySlice};
+// PostgreSQL has such as timestamptz(x, 3). An entry in the table of functions would hide the cast of that
+// name.
+constexpr auto kTypesWithFunctions = std::to_array<std::string_view>(
+    {"interval", "numeric", "time", "timestamp", "timestamptz", "varbit", "varchar"});
 
 // Puts an argument that is given by name in its place.
 void place_by_name(std::span<const Function> overloads, const PgQuery__NamedArgExpr& named, ExprPtr value,
@@ -159,7 +164,16 @@ ExprPtr NodeBinder::built_in_call(const PgQuery__FuncCall& node, std::span<const
     if (const auto cast = type ? binder_.try_coerce(args[0], *type, Coercion::kExplicit) : std::nullopt)
       return *cast;
   }
-  ExprPtr result = binder_.bind_function(name, std::move(args), node.location);
+  if (args.size() > 1 && std::ranges::count(kTypesWithFunctions, name) > 0)
+    throw unsupported(fmt::format("{}() with more than one argument", name), node.location);
+  ExprPtr result;
+  try {
+    result = binder_.bind_function(name, args, node.location);
+  } catch (const SqlError& error) {
+    if (error.state == sqlstate::kUndefinedFunction)
+      refuse_field_as_function(name, args, binder_.environment_, node.location);
+    throw;
+  }
   if (result->kind == ExprKind::kAggregate && result->function->window != WindowFunction::kNone)
     throw SqlError(sqlstate::kWrongObjectType, "window function {} requires an OVER clause", name)
         .at(node.location);

@@ -6,6 +6,7 @@
 #include "sql/catalog/polymorphism.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/stored_expressions.h"
+#include "sql/expr/field_notation.h"
 #include "sql/expr/function.h"
 #include "sql/expr/node_binder.h"
 #include "sql/expr/user_aggregates.h"
@@ -89,6 +90,8 @@ class Overloads {
     for (const ExprPtr& arg : args)
       types.push_back(type_to_match(given.emplace_back(arg->type.id), types.size(), names.catalog()));
     if (types != given && has_match(given)) types = given;
+    if (types.size() == 1 && is_composite(types[0]) && !has_match(types))
+      refuse_field_as_function(name_, args, names, location);
     const Candidate& chosen =
         candidates_[&choose_overload(name_, signatures_, types, location, &names) - signatures_.data()];
     if (chosen.ambiguous && chosen.has_domain_twin)

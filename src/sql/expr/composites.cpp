@@ -3,6 +3,7 @@
 #include <algorithm>
 #include "sql/catalog/polymorphism.h"
 #include "sql/catalog/routine.h"
+#include "sql/expr/field_notation.h"
 #include "sql/expr/function.h"
 
 namespace tideline::sql {
@@ -103,6 +104,7 @@ ExprPtr select_field(ExprPtr row, const CompositeField& field, std::size_t place
 
 ExprPtr select_field(const ExprPtr& row, std::string_view name, Environment& environment,
                      const ExprPtr& source) {
+  if (!is_composite(row->type.id)) refuse_function_as_field(name, row->type.id, environment, row->location);
   const std::vector<CompositeField> fields = require_fields(source ? *source : *row, environment);
   const auto found = std::ranges::find(fields, name, &CompositeField::name);
   // The value itself keeps its collation, and may be a grouping key.
@@ -113,6 +115,7 @@ ExprPtr select_field(const ExprPtr& row, std::string_view name, Environment& env
       return value;
   }
   if (found != fields.end()) return select_field(row, *found, found - fields.begin(), fields.size());
+  refuse_function_as_field(name, row->type.id, environment, row->location);
   throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" not found in data type {}", name,
                  type_name(row->type.id, &environment))
       .at(row->location);

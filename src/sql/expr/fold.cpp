@@ -135,9 +135,11 @@ bool is_cheap(const Expr& node) {
   return result;
 }
 
-// A field of ROW(...) needs no other field, whose effects would otherwise repeat. Null for anything else.
+// A field of ROW(...) needs no other field, whose effects would otherwise repeat, and whose set would add
+// rows. Null for anything else.
 ExprPtr field_of_made_row(const Expr& node) {
-  if (node.volatility != Volatility::kVolatile || function_name(node) != kSelectField) return nullptr;
+  if (function_name(node) != kSelectField) return nullptr;
+  if (node.volatility != Volatility::kVolatile && !contains(node, kSetCall)) return nullptr;
   const ExprPtr inner = field_of_made_row(*node.args[0]);
   const Expr& row = inner ? *inner : *node.args[0];
   const std::size_t place = 2 * std::size_t{node.index} + 1;

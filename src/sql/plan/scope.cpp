@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/namespaces.h"
+#include "sql/expr/field_notation.h"
 #include "sql/expr/function.h"
 #include "sql/plan/system_columns.h"
 #include "sql/plan/view_recorder.h"
@@ -35,6 +36,11 @@ void refuse_system_column(std::string_view name, int location) {
   for (const std::string_view system_column : {"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}) {
     if (name == system_column) throw unsupported(fmt::format("system column {}", name), location);
   }
+}
+
+TypeId type_of_whole(const Relation& relation) {
+  if (relation.is_scalar) return relation.columns[0].type.id;
+  return relation.table != nullptr ? row_type_of(relation.table->oid) : relation.row_type;
 }
 
 // Tables that go by their own name can be told apart by their schemas.
@@ -392,6 +398,7 @@ ExprPtr QueryScope::column(std::span<const std::string_view> parts, int location
         if (ExprPtr hidden = system_column_of(*relation)) return hidden;
         if (relation->table != nullptr) refuse_system_column(name, location);
         if (relation->is_system_view) throw unsupported(fmt::format("the catalog column {}", name), location);
+        refuse_function_as_field(name, type_of_whole(*relation), planning.execution.runtime(), location);
         throw SqlError(sqlstate::kUndefinedColumn, "column {}.{} does not exist", relation->name, name)
             .at(location);
       }
@@ -460,7 +467,7 @@ std::optional<RowFields> QueryScope::whole_row(const PgQuery__ColumnRef& name) {
     if (planning.view_recorder != nullptr && relation->location >= 0)
       throw unsupported("in a view, the whole row of a table or a view", name.location);
     RowFields row{.exists = row_exists(*relation, levels_up, name.location)};
-    row.type = relation->table != nullptr ? row_type_of(relation->table->oid) : relation->row_type;
+    row.type = type_of_whole(*relation);
     for (std::size_t i = 0; i < relation->visible_columns(); ++i)
       row.fields.emplace_back(relation->columns[i].name,
                               reference({relation, i, {}}, levels_up, name.location));

@@ -382,6 +382,11 @@ class SelectPlanner final : public BoundSelect, private SelectClauses {
   }
 
   void plan_set_calls() {
+    // As in PostgreSQL, a call that folding removes gives no rows.
+    for (ExprPtr& target : targets_) {
+      if (target->kind != ExprKind::kSetCall && contains(*target, ExprKind::kSetCall))
+        target = scope_.fold(target);
+    }
     if (!has_set_calls()) return;
     // As in PostgreSQL, equal calls run once, as for (f()).*, unless every call is a whole target.
     const bool merges = std::ranges::any_of(targets_, [](const ExprPtr& target) {

@@ -11,4 +11,14 @@ SELECT (ROW(draw(), n)).* FROM items
 CREATE TYPE nest AS (inside pair, n bigint)
 SELECT ((ROW(ROW(draw(), draw()), draw())::nest).inside).*
 SELECT nextval('drawn')
+SELECT ((ROW(ROW(1, generate_series(1, 3)), 2)::nest).inside).a
+SELECT ((ROW(ROW(1, generate_series(1, 3)), 2)::nest).inside).b
+SELECT ((ROW(ROW(1, 2.25), generate_series(1, 3))::nest).inside).*
+SELECT (ROW(n, generate_series(1, 3))::pair).a, generate_series(1, 2) FROM items
+SELECT (ROW(generate_series(1, 0), '1.25')::pair).b
+SELECT (ROW(1, generate_series(1, 3))::pair).*
+SELECT NULL::int + generate_series(1, 3), generate_series(1, 2)
+SELECT nullif(1, 2) + generate_series(1, 3)
+SELECT nullif(1, 1) + generate_series(1, 3)
+SELECT n, NULL::int + generate_series(1, 3) FROM items ORDER BY n LIMIT 3
 DROP SCHEMA once CASCADE; RESET search_path

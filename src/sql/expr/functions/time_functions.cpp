@@ -128,7 +128,6 @@ void add_time_functions(FunctionTable& table) {
   table.add("timezone", {kText, kTimestamp}, kTimestampTz, at_time_zone);
   table.refuse("timezone", {kInterval, kTimestampTz});
   table.refuse("timezone", {kText, kTime});
-  for (const std::string_view name : {"timestamp", "timestamptz"}) table.refuse(name, {kDate, kTime});
   table.add(kClockBound, {kTimestampTz, kBool}, kTimestamp, clock_bound).stable();
 
   table.add("date_trunc", {kText, kTimestamp}, kTimestamp, date_trunc);
