@@ -158,7 +158,12 @@ class Shard:
         return sql(self.conninfo(node), statement, parameters)
 
     def await_state(self, name, state):
-        eventually(f"{name} is {state}", lambda: self.node(name)["state"] == state)
+        def reached():
+            node = self.node(name)
+            # It is `catching_up` from its first moment, but answers no other node until its log is open.
+            return node["state"] == state and (node["reason"] != "starting" or node["log"]["held_by"])
+
+        eventually(f"{name} is {state}", reached)
 
     def await_sync_set(self, *names):
         eventually(f"the sync set is {names}", lambda: sorted(self.status()["sync_set"]) == sorted(names))
@@ -193,9 +198,25 @@ class LocalShard(Shard):
         self.dir = Path(folder)
 
     def up(self, *words, standbys=2, settings=()):
+        """n1 has only a head start in the first election, which a stall of the disk can use up."""
+        is_new = not self.dir.exists() and "--from-repo" not in words
+        may_race = is_new and standbys and STEADY not in settings
+        is_one_folder = not words and not any(re.search("repo=|_dir=|etcd_", each) for each in settings)
         flags = set_flags([*SMALL, *settings])
-        self.run("cluster", "up", "--standbys", standbys, "--port", free_ports(), *flags, *words)
+        command = ("cluster", "up", "--standbys", standbys, "--port", free_ports(), *flags, *words)
+        self.run(*command)
+        if may_race and is_one_folder and (self.primary(), self.status()["timeline"]) != ("n1", 1):
+            self.run("cluster", "down")
+            shutil.rmtree(self.dir)
+            self.run(*command)
+        elif may_race and not is_one_folder and self.primary() != "n1":
+            self.run("switchover", "--to", "n1")
+            self.run("status", "--wait", "90s")
         return self
+
+    def await_etcd(self):
+        """`cluster start etcd` returns before it listens, and no command waits for that."""
+        eventually("etcd answers", lambda: "etcd at " not in (self.status()["etcd_error"] or ""))
 
     def pid(self, name):
         return int((self.dir / f"{name}.pid").read_text().split()[0])
