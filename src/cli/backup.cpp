@@ -208,10 +208,9 @@ Result<> require_finished_upgrade(const ShardChoice& shard) {
 
 Result<> keep(const BackupFlags& flags) {
   const Config config = TRY(flags.repo.load());
-  const auto repository = TRY(open_repository(config));
   const std::string& id = flags.request.id;
   TRY(repo::check_backup_id(id));
-  TRY(flags.repo.require_no_old_copy(*repository));
+  const auto repository = TRY(flags.repo.open_current());
   flags.repo.announce("backup keep", {{"id", id}, {"release", flags.release}, {"cold", flags.cold}});
   if (flags.cold) {
     TRY(repo::set_cold(*repository, id, !flags.release, interruption()));
@@ -287,8 +286,7 @@ Result<repo::Keep> wanted_by(const BackupFlags& flags, const std::vector<Config>
 
 Result<> expire(const BackupFlags& flags) {
   const Config config = TRY(flags.repo.load());
-  const auto repository = TRY(open_repository(config));
-  TRY(flags.repo.require_no_old_copy(*repository));
+  const auto repository = TRY(flags.repo.open_current());
   repo::Keep keep = TRY(wanted_by(flags, TRY(wishes_for(flags, *repository))));
   if (flags.repo.url.empty() && !config.second_repo.empty()) keep.other = config.second_repo;
   if (!flags.dry_run)
@@ -353,8 +351,7 @@ void print_report(const repo::VerifyReport& report, const BackupFlags& flags) {
 
 Result<> verify(const BackupFlags& flags) {
   const Config config = TRY(flags.repo.load());
-  const auto repository = TRY(open_repository(config));
-  TRY(flags.repo.require_no_old_copy(*repository));
+  const auto repository = TRY(flags.repo.open_current());
   const Path parent = flags.work_dir.empty() ? "/var/tmp" : flags.work_dir;
   repo::VerifyRequest request{.shard = flags.repo.url.empty() ? config.shard : "",
                               .target = TRY(flags.target.target()),

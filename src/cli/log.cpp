@@ -392,8 +392,7 @@ Result<> note_limits(repo::Repository& repository, repo::LogSearch& log, const L
 }
 
 Result<> list_log(const LogFlags& flags) {
-  const auto repository = TRY(open_repository(TRY(flags.repo.load())));
-  TRY(repository->connect({}));
+  const auto repository = TRY(flags.repo.open_current());
   repo::LogSearch log = TRY(repo::LogSearch::open(*repository, TRY(parse_timeline(flags.timeline)), {}));
   Describer describer(flags.repo, unquoted(flags.table));
   if (!describer.knows_names()) note("No node of the shard serves, so tables are shown by number, as #N.");

@@ -175,8 +175,7 @@ Result<> restore(const RestoreFlags& flags) {
     return fail(ErrorCode::kInvalid,
                 "a restore on demand needs an empty folder, so it does not go with --reuse");
   const Config config = TRY(flags.repo.load());
-  const auto repository = TRY(open_repository(config, kUrgency));
-  TRY(flags.repo.require_no_old_copy(*repository));
+  const auto repository = TRY(flags.repo.open_current(kUrgency));
   if (flags.demand.given()) TRY(require_access_for_node(flags.repo.shard, config));
   const repo::RestorePlan plan = TRY(make_plan(flags, config, *repository));
   if (!flags.json) {
@@ -322,18 +321,20 @@ std::map<std::string, Json> RepoChoice::ask_nodes(std::string_view operation, co
   return answers;
 }
 
-Result<> RepoChoice::require_no_old_copy(repo::Repository& repository) const {
+Result<std::shared_ptr<repo::Repository>> RepoChoice::open_current(Urgency urgency) const {
   const Config place = TRY(load());
+  auto repository = TRY(open_repository(place, urgency));
   repo::Tally tally;
   if (url.empty()) tally.learn(count_on_disks(shard, place));
   for (const auto& [node, status] : ask_nodes("status")) tally.learn(count_in_status(status, place, second));
-  TRY(repository.connect({}));
-  if (TRY(tally.is_current(repository.store(), {}))) return {};
+  TRY(repository->connect({}));
+  if (TRY(tally.is_current(repository->store(), {}))) return repository;
   return fail(
       ErrorCode::kConflict,
       "{} is an old copy of the repository, and lacks what the shard has stored since. Check the mount "
-      "or the address; to use it all the same, name it with --repo",
-      repository.url());
+      "or the address. To use it all the same, name it with --repo; if the original is lost, see `tideline "
+      "backup init`",
+      repository->url());
 }
 
 void RepoChoice::announce(std::string_view command, const Json& details) const {

@@ -45,7 +45,8 @@ struct RepoChoice {
   // The same settings, but with the first repository as `repo` even with --second.
   [[nodiscard]] Result<Config> load_for_first() const;
   // Fails if a node knows the repository to have got further than this place.
-  [[nodiscard]] Result<> require_no_old_copy(repo::Repository& repository) const;
+  [[nodiscard]] Result<std::shared_ptr<repo::Repository>> open_current(
+      Urgency urgency = Urgency::kBulk) const;
   // For a command that changes the repository without a node: has the nodes log it.
   void announce(std::string_view command, const admin::Json& details = admin::Json::object()) const;
   // By name, the answers of those of the shard's nodes that give one. With --repo, none is asked.

@@ -184,14 +184,16 @@ Result<> roll_back_stopped(const RollbackFlags& flags) {
 
   TRY(keep_shard_settings(*repository, config.data_dir));
   TRY(leave_given_numbers(config.data_dir, timeline, given_up));
-  TRY(write_discarded(config.data_dir, given_up.discarded));
-  const History history = TRY(start_timeline(*control, config, timeline));
   TRY(fault_point("rollback.before_record"));
   ShardRecord record =
       TRY(with_rollback(before, flags.node, timeline, flags.losses.members, all_archived.has_value()));
   record.restored_timeline = timeline.number;
   record = TRY(link.store().swap(record));
   TRY(fault_point("rollback.after_record"));
+  // Not before: if the folder then joined the shard for a resync, this timeline would pass for its newest.
+  const History history = TRY(start_timeline(*control, config, timeline));
+  TRY(write_discarded(config.data_dir, given_up.discarded));
+  TRY(fault_point("rollback.started"));
   if (record.members.size() == 1) Home(config.data_dir).hear(TRY(repo::read_pulses(*repository, {})));
   TRY(repo::claim(*repository, history, {}));
   // Should etcd be lost before the node starts, no other copy shows the rollback.
@@ -281,7 +283,7 @@ Result<> roll_back_running(const RollbackFlags& flags) {
   const Survey survey = link.survey();
   TRY(require_all_heard(survey, flags));
   const Member leader = TRY(choose_leader(survey, before, flags));
-  const auto repository = TRY(open_repository(link.config()));
+  const auto repository = TRY(RepoChoice{.shard = flags.shard}.open_current());
   const repo::RestorePlan plan =
       TRY(repo::plan_restore(*repository, TRY(flags.target.target()), {},
                              flags.dry_run ? repo::Planning::kQuick : repo::Planning::kThorough));

@@ -190,7 +190,11 @@ Result<> StagedRollback::remove(const Path& data_dir) {
 }
 
 bool StagedRollback::has_begun(const ControlState& state) const {
-  return state.unusable_because == kUnfinished || state.history == history;
+  return is_half_applied(state) || state.history == history;
+}
+
+bool StagedRollback::is_half_applied(const ControlState& state) {
+  return state.unusable_because == kUnfinished;
 }
 
 Result<> StagedRollback::apply(DataFolder& folder, CopyProgress& progress,

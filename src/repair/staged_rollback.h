@@ -38,6 +38,7 @@ struct StagedRollback {
   // meanwhile, so once this has begun, it must be repeated until it succeeds.
   [[nodiscard]] Result<> apply(DataFolder& folder, CopyProgress& progress, const std::stop_token& stop) const;
   [[nodiscard]] bool has_begun(const ControlState& state) const;
+  [[nodiscard]] static bool is_half_applied(const ControlState& state);
 };
 
 }  // namespace tideline

@@ -20,6 +20,8 @@ from test_second_repository import (
 from test_second_repository_mishaps import restart_with
 from test_slots import create_slot, first_transaction
 
+from bench.tools import free_ports
+
 
 def with_second(new_shard, folder, *settings):
     shard = new_shard().up(standbys=0, settings=[f"second_repo={folder / 'far'}", *settings])
@@ -61,6 +63,24 @@ def test_a_restore_knows_an_old_copy_while_no_node_answers(lone_node, folder):
     lone_node.run("restore", "--dry-run")
     put_in_place(folder / "old", lone_node.dir / "repo")
     assert "old copy" in lone_node.refusal("restore", "--dry-run")
+
+
+def test_no_target_is_sought_in_an_old_copy(new_shard, folder):
+    shard = new_shard().up(standbys=0, settings=[STEADY])
+    shard.sql(Payments.TABLE)
+    shard.run("backup", "create")
+    shard.run("restore-point", "before-migration")
+    shard.await_archive()
+    copy_of_stopped(shard, shard.dir / "repo", folder / "old")
+    shard.sql("INSERT INTO payments VALUES (1, 1)")
+    shard.run("restore-point", "before-migration")
+    stale, target = ("--set", f"repo={folder / 'old'}"), ("--to-name", "before-migration")
+    assert "old copy" in shard.refusal("rollback", *target, "--yes", *stale)
+    room = ("--port", free_ports(), "--work-dir", folder)
+    assert "old copy" in shard.refusal("salvage", "payments", *target, *room, *stale)
+    assert "old copy" in shard.refusal("log", *stale)
+    tideline("log", "--repo", folder / "old")
+    assert shard.sql("SELECT id FROM payments") == [(1,)]
 
 
 def test_commands_do_not_vouch_for_a_place_that_the_nodes_have_left(new_shard, folder):

@@ -122,6 +122,7 @@ Result<> salvage(const SalvageFlags& flags) {
   std::optional<PassingCopy> copy;
   std::optional<SqlConnection> past = TRY(open_past(primary, target.as_of));
   if (!past) {
+    TRY(RepoChoice{.shard = flags.shard}.open_current());  // The copy asks no node.
     past = TRY(SqlConnection::open(
         TRY(copy.emplace(flags.work_dir).start(link.config(), target.options, flags.port))));
     TRY(past->run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "log/data_folder.h"
+#include "repair/staged_rollback.h"
 
 namespace tideline {
 namespace {
@@ -21,6 +22,7 @@ bool has_retired_log(const ControlState& state) {
 }
 
 bool trusts_its_files(const ControlState& state) {
+  if (state.condition == Condition::kUnusable) return StagedRollback::is_half_applied(state);
   return state.condition == Condition::kSound || state.condition == Condition::kRewinding;
 }
 

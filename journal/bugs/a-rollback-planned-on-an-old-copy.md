@@ -1,0 +1,14 @@
+# A rollback sought its target in an old copy of the repository
+
+**Found by** the outside check of the operator's tools.
+
+**How it showed.** The command's machine had a stale mount, or settings that named a place that the shard had left. A restore point's name had been used twice, and the copy knew only the first use.
+`rollback --to-name` exited 0 at that earlier point, and so gave up saved payments from before the operator's target. `salvage` took its rows from the same point, and `log` left out the later commits. `restore` refused the same copy.
+
+**Cause.** Opening a repository and asking whether it is an old copy were two calls, and these three commands made only the first.
+
+**Fix.** One call, `RepoChoice::open_current()`, does both. `backup list` and the reports still show whatever is there. A rollback to a restored folder takes its target from that folder, and already refuses an archive that ends early.
+
+**Test.** `test_no_target_is_sought_in_an_old_copy`, which failed without the fix.
+
+**Cost.** Each of these commands asks the nodes once more.
