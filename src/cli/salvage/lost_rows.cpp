@@ -130,6 +130,7 @@ class LostRows {
     FoundRows& first = *TRY(place_of(oid));
     const std::string rows = fmt::format("{} t WHERE ({}\n)", first.table.then.name,
                                          search_.condition.empty() ? "true" : search_.condition);
+    TRY(note_attached(first.table));
     if (search_.condition.empty()) TRY(suspect_emptied_with(first));
     if (first.table.then.key.empty()) {
       TRY(take_all(first, rows));
@@ -194,7 +195,7 @@ class LostRows {
     const auto [known, is_new] = referrers_.try_emplace(&parent, parent.table.then.referrers);
     std::vector<TableShape::ForeignKey>& keys = known->second;
     if (!is_new || !parent.table.now) return &keys;
-    for (const TableShape::ForeignKey& today : parent.table.target().referrers) {
+    for (const TableShape::ForeignKey& today : TRY(referrers_today(parent.table.target()))) {
       const bool is_old_table = TRY(has_table(past_, today.table));
       std::optional<TableShape::ForeignKey> key;
       if (is_old_table) key = TRY(place_of(today.table))->table.in_old_names(today, parent.table);
@@ -206,6 +207,17 @@ class LostRows {
       if (!key) TRY(note_unfollowed(parent, today.table));
     }
     return &keys;
+  }
+
+  // A table that was attached since has its parent's keys, but the past shows its rows only under its own
+  // name.
+  Result<std::vector<TableShape::ForeignKey>> referrers_today(const TableShape& table) {
+    std::vector<TableShape::ForeignKey> keys = table.referrers;
+    for (const TableShape::ForeignKey& key : table.referrers) {
+      for (const std::string& partition : TRY(attached_since(past_, present_, key.table)))
+        keys.emplace_back(key).table = partition;
+    }
+    return keys;
   }
 
   Result<> note_passing_keys(const FoundRows& parent) {
@@ -252,7 +264,7 @@ class LostRows {
       }
       TextRow children = TRY(passing_referrers(past_, present_, oid));
       const TableShape table = is_left ? TRY(TableShape::read(present_, oid)) : TableShape();
-      for (const TableShape::ForeignKey& key : table.referrers) children.push_back(key.table);
+      for (const TableShape::ForeignKey& key : TRY(referrers_today(table))) children.push_back(key.table);
       for (const std::string& each : children) {
         if (std::ranges::count(reached, each) == 0) reached.push_back(each);
       }
@@ -269,7 +281,7 @@ class LostRows {
       return {};
     const std::string& lost = place.lost.stored_in;
     const std::string& target = table.target().name;
-    if (!TRY(may_have_new_key(place, "true"))) return {};
+    if (!TRY(may_have_moved_rows(table))) return {};
     found_.doubts.insert(
         fmt::format("If an UPDATE has changed primary keys of {} since, delete those rows from {}. Others "
                     "cannot be told from them.",
@@ -286,6 +298,19 @@ class LostRows {
             place, fmt::format("{} IN (SELECT {} FROM {} t)", digest_of(names), digest_of(old_names), lost))))
       found_.differences.insert(fmt::format("Rows of {} are in {} under new keys.", lost, target));
     return {};
+  }
+
+  // An UPDATE may also take a row out of its partition, into any other.
+  Result<bool> may_have_moved_rows(const TableMatch& table) {
+    const TableShape& now = table.target();
+    for (const std::string& root :
+         std::set{table.then.root, now.root == now.oid ? table.then.oid : now.root}) {
+      if (!TRY(has_table(past_, root))) return true;
+      const FoundRows& whole = *TRY(place_of(root));
+      if (whole.table.comparable(whole.table.then.key).empty() || TRY(may_have_new_key(whole, "true")))
+        return true;
+    }
+    return false;
   }
 
   // Among today's rows `t` with this condition. A narrow search must not fetch the whole table to deny it.
@@ -352,6 +377,19 @@ class LostRows {
   void note_detached(const TableMatch& table, const std::string& oid) {
     found_.doubts.insert(fmt::format("{} is no longer a partition of {}, and was not searched.",
                                      table.detached.at(oid), table.then.name));
+  }
+
+  // Their rows were not the table's then, but the mistake may have reached them through it.
+  Result<> note_attached(const TableMatch& table) {
+    if (!table.now) return {};
+    for (const std::string& oid : TRY(attached_since(past_, present_, table.target().oid))) {
+      if (table.then.files.contains(oid)) continue;
+      const std::string& name = TRY(place_of(oid))->table.then.name;
+      if (TRY(past_.run("SELECT 1 FROM " + name + " LIMIT 1")).empty()) continue;
+      found_.doubts.insert(fmt::format("{} has become a partition of {} since, and was not searched.", name,
+                                       table.target().name));
+    }
+    return {};
   }
 
   Result<> drop_settled_doubts(FoundRows& place) {
@@ -597,11 +635,27 @@ class LostRows {
   ProgressLine progress_;
 };
 
+// A bare name is one of public, as `tideline log` prints it. The role's own sessions may take it for another.
+Result<std::string> find_named_table(SqlConnection& past, SqlConnection& present, const std::string& name) {
+  const std::string query = "SELECT to_regclass(" + sql_literal(name) + ")::oid";
+  const std::string path = TRY(present.run("RESET search_path; SHOW search_path"))[0][0];
+  TRY(past.run("SELECT set_config('search_path', " + sql_literal(path) + ", false)"));
+  const std::string on_path = TRY(past.run(query))[0][0];
+  for (SqlConnection* session : {&past, &present}) TRY(session->run("SET search_path = public"));
+  const std::string oid = TRY(past.run(query))[0][0];
+  if (!on_path.empty() && on_path != oid) {
+    return fail(ErrorCode::kInvalid,
+                "give the schema of {0}; the search_path makes it {1}, and not public.{0}", name,
+                TRY(TableShape::read(past, on_path)).full_name);
+  }
+  if (oid.empty()) return fail(ErrorCode::kNotFound, "there was no table {} at that moment", name);
+  return oid;
+}
+
 }  // namespace
 
 Result<Salvage> copy_lost_rows(SqlConnection& past, SqlConnection& present, const LossSearch& search) {
-  const std::string oid = TRY(past.run("SELECT to_regclass(" + sql_literal(search.table) + ")::oid"))[0][0];
-  if (oid.empty()) return fail(ErrorCode::kNotFound, "there was no table {} at that moment", search.table);
+  const std::string oid = TRY(find_named_table(past, present, search.table));
   const std::string schema = TRY(present.run("SELECT quote_ident(" + sql_literal(search.schema) + ')'))[0][0];
   TRY(present.run("CREATE SCHEMA " + schema));
   return LostRows(past, present, schema, search).search(oid);

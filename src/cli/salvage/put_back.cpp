@@ -27,7 +27,7 @@ std::string insertion(const FoundRows& found) {
     from.push_back(old.name);
     into.push_back(name->second);
   }
-  return fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {} FROM {}", target.name,
+  return fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {} FROM {}", target.full_name,
                      comma_list(into), comma_list(from), found.lost.stored_in);
 }
 
@@ -206,7 +206,7 @@ class PutBack {
         assignments.push_back(fmt::format("{} = u.{}", table.names.at(column), column));
       }
       if (!cleared.empty()) {
-        updates.push_back(fmt::format("UPDATE {} t SET {} FROM {};", table.target().name,
+        updates.push_back(fmt::format("UPDATE {} t SET {} FROM {};", table.target().full_name,
                                       comma_list(assignments), links_that_hold(found, link, cleared)));
       }
       TRY(check_other_clearing(found, link, cleared));

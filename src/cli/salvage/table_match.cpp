@@ -84,6 +84,18 @@ Result<TextRows> keys_added_to(SqlConnection& session, const std::string& parent
 
 }  // namespace
 
+Result<TextRow> attached_since(SqlConnection& past, SqlConnection& present, const std::string& oid) {
+  const TextRow then = TRY(with_partitions(past, oid));
+  TextRow joined = TRY(with_partitions(present, oid));
+  std::erase_if(joined, [&](const std::string& each) { return std::ranges::count(then, each) > 0; });
+  TextRow tables;
+  if (joined.empty()) return tables;
+  for (const TextRow& row : TRY(past.run(
+           fmt::format("SELECT oid FROM pg_class WHERE relkind = 'r' AND oid IN ({})", comma_list(joined)))))
+    tables.push_back(row[0]);
+  return tables;
+}
+
 Result<TextRow> passing_referrers(SqlConnection& past, SqlConnection& present, const std::string& parent) {
   const TextRows old_keys = TRY(keys_added_to(past, parent));
   TextRow tables;

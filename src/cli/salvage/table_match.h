@@ -9,6 +9,10 @@ namespace tideline::cli {
 
 [[nodiscard]] Result<bool> has_table(SqlConnection& session, const std::string& oid);
 
+// The OIDs of the tables of the past that hold rows of today's table `oid`, and then were no part of it.
+[[nodiscard]] Result<TextRow> attached_since(SqlConnection& past, SqlConnection& present,
+                                             const std::string& oid);
+
 // The OIDs of the tables that have had a foreign key to `parent` only between the two moments.
 [[nodiscard]] Result<TextRow> passing_referrers(SqlConnection& past, SqlConnection& present,
                                                 const std::string& parent);

@@ -131,6 +131,10 @@ Result<TextRow> kin_of(SqlConnection& session, const std::string& oid, std::stri
 
 }  // namespace
 
+Result<TextRow> with_partitions(SqlConnection& session, const std::string& oid) {
+  return kin_of(session, oid, "inhrelid", "inhparent");
+}
+
 Result<bool> understands(SqlConnection& session, const std::string& query) {
   TRY(session.run("SAVEPOINT probe"));
   const Result<TextRows> answer = session.run(query);
@@ -151,27 +155,31 @@ const TableShape::Column* TableShape::find(std::string Column::* field, const st
 
 Result<TableShape> TableShape::read(SqlConnection& session, const std::string& oid) {
   const TextRows names = TRY(session.run(fmt::format(
-      R"(SELECT c.oid::regclass, CASE nspname WHEN 'public' THEN '' ELSE nspname || '_' END || relname, relkind
+      R"(SELECT c.oid::regclass, quote_ident(nspname) || '.' || quote_ident(relname),
+           CASE nspname WHEN 'public' THEN '' ELSE nspname || '_' END || relname, relkind
          FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
          WHERE c.oid = {} AND relkind IN ('r', 'p'))",
       oid)));
   if (names.empty()) return fail(ErrorCode::kInvalid, "that is not a table");
-  TableShape table{oid, names[0][0], names[0][1], names[0][2] == "p"};
+  TableShape table{oid, names[0][0], names[0][1], names[0][2], names[0][3] == "p"};
+  TRY(session.run("SET search_path = ''"));  // So that defaults and sequences come with their schemas.
   table.columns = TRY(read_columns(session, oid));
   table.key = TRY(first_column(session, fmt::format(
                                             R"(SELECT quote_ident(attname)
          FROM pg_attribute JOIN pg_constraint ON conrelid = attrelid AND attnum = ANY (conkey)
          WHERE attrelid = {} AND contype = 'p' ORDER BY array_position(conkey, attnum))",
                                             oid)));
-  TextRow family = TRY(kin_of(session, oid, "inhrelid", "inhparent"));
+  TextRow family = TRY(with_partitions(session, oid));
   for (const TextRow& row : TRY(session.run(fmt::format(
            "SELECT oid, relfilenode FROM pg_class WHERE relkind = 'r' AND oid IN ({})", comma_list(family)))))
     table.files[row[0]] = row[1];
   TRY(read_conversions(session, family, table.columns));
   std::ranges::move(TRY(kin_of(session, oid, "inhparent", "inhrelid")), std::back_inserter(family));
+  table.root = family.back();
   table.family = {family.begin(), family.end()};
   table.links = TRY(read_foreign_keys(session, "conrelid", family));
   table.referrers = TRY(read_foreign_keys(session, "confrelid", family));
+  TRY(session.run("SET search_path = public"));
   return table;
 }
 

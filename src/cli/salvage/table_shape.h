@@ -47,16 +47,21 @@ struct TableShape {
   bool operator==(const TableShape&) const = default;
 
   std::string oid;
-  std::string name;       // With its schema.
+  std::string name;       // With its schema, unless that is public.
+  std::string full_name;  // For statements that run under another search path.
   std::string flat_name;  // Not quoted. With its schema, unless that is public.
   bool partitioned = false;
   std::vector<Column> columns;
-  TextRow key;                               // The primary one, if any.
-  std::vector<ForeignKey> links;             // From its rows,
-  std::vector<ForeignKey> referrers;         // and to them.
-  std::set<std::string> family;              // The OIDs of all that share rows with it, by partitioning.
+  TextRow key;                        // The primary one, if any.
+  std::vector<ForeignKey> links;      // From its rows,
+  std::vector<ForeignKey> referrers;  // and to them.
+  std::string root;                   // The OID of the topmost table whose partition it is, or its own.
+  std::set<std::string> family;       // The OIDs of all that share rows with it, by partitioning.
   std::map<std::string, std::string> files;  // By the OID of each table that holds its rows.
 };
+
+// The OIDs of a table and of its partitions, at all levels.
+[[nodiscard]] Result<TextRow> with_partitions(SqlConnection& session, const std::string& oid);
 
 // Whether the session knows all that the query names. Its transaction goes on either way.
 [[nodiscard]] Result<bool> understands(SqlConnection& session, const std::string& query);

@@ -418,6 +418,14 @@ void TableEditor::update_parents() {
       tell_parent(change_, parent, {{table_.oid, newest}});
     }
   }
+  // A table may be a partition for a while only, so its parent's entry does not stand for it.
+  for (const ForeignKey& key : table_.foreign_keys) {
+    if (is_new() || key.inherited_from == 0 ||
+        std::ranges::count(before_.foreign_keys, key.oid, &ForeignKey::oid) > 0)
+      continue;
+    if (const Table* parent = change_.catalog().find_table(key.parent))
+      note_foreign_key(change_.runtime.transaction, *parent, {key.oid, table_.oid});
+  }
 }
 
 void TableEditor::verify_foreign_keys() {
