@@ -77,6 +77,21 @@ def test_an_attached_table_that_is_not_searched_is_a_doubt(new_shard):
         assert "april may have lost rows" in salvage_after(shard, schema, steps)
 
 
+@pytest.mark.parametrize("attached_then", [True, False])
+def test_a_younger_key_to_a_former_parent_is_a_doubt(new_shard, attached_then):
+    shard = start(new_shard)
+    schema = f"{transfers('')} CREATE TABLE wallets (id int PRIMARY KEY); INSERT INTO wallets VALUES (1);"
+    link = "ALTER TABLE wallets ADD FOREIGN KEY (id) REFERENCES transfers ON DELETE CASCADE;"
+    before, after = (schema + ATTACH, "") if attached_then else (schema, ATTACH)
+    delete, detach = "DELETE FROM transfers;", "ALTER TABLE transfers DETACH PARTITION april"
+    assert "wallets may have lost rows" in salvage_after(
+        shard, before, after + link + delete + detach, "april"
+    )
+    assert not salvage_after(shard, before, after + delete + detach, "april")
+    assert not salvage_after(shard, before, after + link + delete, "april")
+    assert shard.sql("TABLE wallets") == [(1,)]
+
+
 @pytest.mark.parametrize("in_window", [True, False])
 @pytest.mark.parametrize("column", ["id", "payer"])
 def test_a_row_that_moved_to_another_partition_is_a_doubt(new_shard, tmp_path, in_window, column):

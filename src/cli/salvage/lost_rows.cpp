@@ -222,11 +222,17 @@ class LostRows {
 
   Result<> note_passing_keys(const FoundRows& parent) {
     if (parent.lost.rows + parent.back.rows + parent.unlinked.rows == 0) return {};
-    std::set<std::string> family = parent.table.then.family;
-    family.insert(parent.table.target().family.begin(), parent.table.target().family.end());
-    for (const std::string& member : family) {
-      for (const std::string& child : TRY(passing_referrers(past_, present_, member)))
+    const std::set<std::string>& today = parent.table.target().family;
+    TextRow family;
+    std::ranges::set_union(parent.table.then.family, today, std::back_inserter(family));
+    for (std::size_t next = 0; next < family.size(); ++next) {
+      const std::string member = family[next];
+      const bool has_left = !parent.table.now || !today.contains(member);
+      for (const std::string& child : TRY(passing_referrers(past_, present_, member, has_left)))
         TRY(note_unfollowed(parent, child));
+      for (const std::string& above : TRY(ever_attached_to(present_, member))) {
+        if (std::ranges::count(family, above) == 0) family.push_back(above);
+      }
     }
     return {};
   }

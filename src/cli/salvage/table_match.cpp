@@ -82,6 +82,9 @@ Result<TextRows> keys_added_to(SqlConnection& session, const std::string& parent
   return keys;
 }
 
+// See note_attachment.
+bool is_attachment(const TextRow& key) { return key[0] == key[1]; }
+
 }  // namespace
 
 Result<TextRow> attached_since(SqlConnection& past, SqlConnection& present, const std::string& oid) {
@@ -96,12 +99,24 @@ Result<TextRow> attached_since(SqlConnection& past, SqlConnection& present, cons
   return tables;
 }
 
-Result<TextRow> passing_referrers(SqlConnection& past, SqlConnection& present, const std::string& parent) {
+Result<TextRow> ever_attached_to(SqlConnection& session, const std::string& oid) {
+  TextRow tables;
+  for (const TextRow& key : TRY(keys_added_to(session, oid))) {
+    if (is_attachment(key)) tables.push_back(key[0]);
+  }
+  return tables;
+}
+
+Result<TextRow> passing_referrers(SqlConnection& past, SqlConnection& present, const std::string& parent,
+                                  bool has_left) {
   const TextRows old_keys = TRY(keys_added_to(past, parent));
   TextRow tables;
   for (const TextRow& key : TRY(keys_added_to(present, parent))) {
-    if (std::ranges::count(old_keys, key[0], [](const TextRow& old) { return old[0]; }) > 0) continue;
-    if (key[1] == kAnyTable || TRY(present.run("SELECT 1 FROM pg_constraint WHERE oid = " + key[0])).empty())
+    if (is_attachment(key) ||
+        std::ranges::count(old_keys, key[0], [](const TextRow& old) { return old[0]; }) > 0)
+      continue;
+    if (has_left || key[1] == kAnyTable ||
+        TRY(present.run("SELECT 1 FROM pg_constraint WHERE oid = " + key[0])).empty())
       tables.push_back(key[1]);
   }
   return tables;

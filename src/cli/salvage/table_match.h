@@ -13,9 +13,13 @@ namespace tideline::cli {
 [[nodiscard]] Result<TextRow> attached_since(SqlConnection& past, SqlConnection& present,
                                              const std::string& oid);
 
+// The OIDs of the tables that it was ever attached to, at all levels.
+[[nodiscard]] Result<TextRow> ever_attached_to(SqlConnection& session, const std::string& oid);
+
 // The OIDs of the tables that have had a foreign key to `parent` only between the two moments.
+// For a table that has left `parent`, so did those that still have their key.
 [[nodiscard]] Result<TextRow> passing_referrers(SqlConnection& past, SqlConnection& present,
-                                                const std::string& parent);
+                                                const std::string& parent, bool has_left = false);
 inline constexpr std::string_view kAnyTable = "0";  // Among those, if there were too many to remember.
 
 // The OIDs of the tables that 0.5.0 or earlier has altered between the two moments, and so may have given

@@ -1,5 +1,7 @@
 #include "sql/catalog/table_history.h"
 
+#include <algorithm>
+
 #include "sql/catalog/record_codec.h"
 #include "sql/catalog/store.h"
 
@@ -66,6 +68,13 @@ void note_foreign_key(txn::Transaction& transaction, const Table& parent, AddedK
     keys.push_back(added);
     if (keys.size() > kMostAddedKeys) keys.erase(keys.begin())->child = 0;
   });
+}
+
+void note_attachment(txn::Transaction& transaction, const Table& table, Oid above) {
+  const AddedKey entry{above, above};
+  if (std::ranges::count(keys_added_to(transaction, must(transaction.latest_snapshot()), table.oid), entry) ==
+      0)
+    note_foreign_key(transaction, table, entry);
 }
 
 void note_redefinition(txn::Transaction& transaction, const Table& table, txn::TransactionId last_writer) {

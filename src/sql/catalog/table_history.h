@@ -24,6 +24,9 @@ struct AddedKey {
 void note_former_tree(txn::Transaction& transaction, const Table& table, FormerTree tree);
 void note_conversion(txn::Transaction& transaction, const Table& table, std::uint16_t column_number);
 void note_foreign_key(txn::Transaction& transaction, const Table& parent, AddedKey added);
+// Keys to `above` now reach its rows too. That is listed once, as a key with the OID of `above` in both
+// fields.
+void note_attachment(txn::Transaction& transaction, const Table& table, Oid above);
 // For each change of its record, which `last_writer` wrote before.
 void note_redefinition(txn::Transaction& transaction, const Table& table, txn::TransactionId last_writer);
 // Its foreign keys stay listed, since a cascade may have passed through it.

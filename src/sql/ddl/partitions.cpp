@@ -1,5 +1,6 @@
 #include "sql/ddl/partitions.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/table_history.h"
 #include "sql/ddl/publications.h"
 #include "sql/exec/reference.h"
 #include "sql/exec/statement_runner.h"
@@ -196,6 +197,8 @@ void attach_table(SchemaChange& change, const Table& parent, const PgQuery__Part
   if (is_at_or_under(change.catalog(), parent, table.oid))
     throw SqlError(sqlstate::kDuplicateTable, "circular inheritance not allowed");
   require_same_columns(parent, table);
+  for (const Table* above : lineage_of(change.catalog(), parent))
+    note_attachment(change.runtime.transaction, table, above->oid);
   add_partition(change, parent, editor, *command.bound);
   editor.save();
   admit_partition(change, table);
