@@ -69,6 +69,15 @@ def test_a_foreign_key_that_came_and_went_is_a_doubt(new_shard):
     assert not salvage_after(shard, CARDS, f"{WALLETS}; DELETE FROM t; DROP TABLE wallets")
 
 
+def test_a_truncation_may_cascade_from_a_table_that_had_no_rows(new_shard):
+    shard = start(new_shard)
+    schema = f"{CARDS}; DELETE FROM t"
+    link = "ALTER TABLE cards ADD owner int CONSTRAINT brief REFERENCES t"
+    for rest in ("", "ALTER TABLE cards DROP CONSTRAINT brief"):
+        assert "cards may have lost" in salvage_after(shard, schema, f"{link}; TRUNCATE t CASCADE; {rest}")
+    assert not salvage_after(shard, schema, link)
+
+
 def test_further_effects_of_a_cleared_link_are_doubts(new_shard):
     shard = start(new_shard)
     shard.sql("CREATE FUNCTION spare() RETURNS int LANGUAGE sql AS 'SELECT 2'")

@@ -139,21 +139,16 @@ class LostRows {
     }
     while (!pending_.empty()) TRY(step());
     for (auto& [table, place] : places_) {
-      if (!place.searched) continue;
+      if (!place.searched && !emptied_.contains(&place)) continue;
       TRY(drop_settled_doubts(place));
       TRY(suspect_changed_keys(place));
-      TRY(note_passing_keys(place));
-      for (const std::string& name : unfollowed_[&place]) {
-        if (place.lost.rows + place.back.rows + place.unlinked.rows == 0) break;
-        found_.doubts.insert(
-            name +
-            " may have lost rows or links too, by a foreign key that is on new columns, or came and went.");
-      }
+      TRY(doubt_unfollowed_keys(place));
       for (const TableShape::ForeignKey& key : place.table.then.links) TRY(place_of(key.parent));
       if (TRY(TableMatch::read(past_, present_, table, search_.same_history)) != place.table)
         return fail(ErrorCode::kConflict, "{} was altered meanwhile; try again", place.table.then.name);
     }
-    if (first.lost.rows + first.back.rows + first.doubtful.rows > 0) TRY(doubt_keys_of_older_release());
+    if (first.lost.rows + first.back.rows + first.doubtful.rows > 0 || emptied_.contains(&first))
+      TRY(doubt_keys_of_older_release());
     TRY(plan_put_back(present_, places_, found_));
     return std::move(found_);
   }
@@ -220,8 +215,20 @@ class LostRows {
     return keys;
   }
 
+  // A TRUNCATE cascades even from a table that has no rows.
+  Result<> doubt_unfollowed_keys(const FoundRows& parent) {
+    if (parent.lost.rows + parent.back.rows + parent.unlinked.rows == 0 && !emptied_.contains(&parent))
+      return {};
+    TRY(note_passing_keys(parent));
+    for (const std::string& name : unfollowed_[&parent]) {
+      found_.doubts.insert(
+          name +
+          " may have lost rows or links too, by a foreign key that is on new columns, or came and went.");
+    }
+    return {};
+  }
+
   Result<> note_passing_keys(const FoundRows& parent) {
-    if (parent.lost.rows + parent.back.rows + parent.unlinked.rows == 0) return {};
     const std::set<std::string>& today = parent.table.target().family;
     TextRow family;
     std::ranges::set_union(parent.table.then.family, today, std::back_inserter(family));
@@ -368,6 +375,7 @@ class LostRows {
         }
       }
     }
+    emptied_ = {emptied.begin(), emptied.end()};
     return {};
   }
 
@@ -631,6 +639,7 @@ class LostRows {
   Findings places_;
   std::set<const FoundRows*> versioned_;
   std::set<const FoundRows*> have_gone_keys_;
+  std::set<const FoundRows*> emptied_;  // Or only rewritten, which looks the same.
   std::map<const FoundRows*, std::vector<TableShape::ForeignKey>> referrers_;
   std::map<const FoundRows*, std::set<std::string>> unfollowed_;  // The old tables that new keys lead to.
   std::map<const FoundRows*, std::set<TextRow>>
