@@ -279,6 +279,7 @@ def test_no_command_gives_up_a_saved_write_unless_the_loss_is_accepted(new_shard
     shard.run("cluster", "stop", "etcd")
     shutil.rmtree(shard.dir / "etcd")
     shard.run("cluster", "start", "etcd")
+    shard.await_etcd()
     recover = ["recover-etcd", "--without", "n1", "--without", "n2", "--without", "n3"]
     refused = shard.heard(*recover)
     assert refused.returncode == 1 and "--accept-data-loss" in refused.stderr

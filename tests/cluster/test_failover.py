@@ -254,6 +254,7 @@ def test_a_primary_that_is_cut_off_from_everyone_turns_clients_away_until_that_e
         except psycopg.OperationalError as error:
             return "catching_up" in str(error)
 
+    await_full_sync_set(shard)
     shard.run("cluster", "stop", "etcd")
     shard.kill("n3")
     shard.signal("n2", signal.SIGSTOP)

@@ -49,6 +49,7 @@ def test_up_again_starts_what_is_stopped_and_down_keeps_the_data(new_shard):
 
 
 def test_status_and_commits_go_on_while_a_node_is_frozen_and_etcd_is_away(shard):
+    shard.await_sync_set("n2", "n3")
     shard.signal("n3", signal.SIGSTOP)
     shard.kill("etcd")
     status = shard.status()
@@ -102,7 +103,8 @@ def test_one_node_says_that_it_is_alone(new_shard):
     assert "one node alone" in shard.run("status").stdout
 
 
-def test_the_record_is_rebuilt_after_etcd_loses_its_data(shard):
+def test_the_record_is_rebuilt_after_etcd_loses_its_data(steady_shard):
+    shard = steady_shard
     shard.sql(Payments.TABLE)
     shard.run("switchover", "--to", "n2")
     shard.run("cluster", "stop", "n1")  # Its copy of the record falls behind.

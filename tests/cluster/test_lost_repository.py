@@ -16,6 +16,7 @@ def test_an_election_follows_a_recovery_that_gave_the_archive_up(shard):
     shard.run("cluster", "stop", "etcd")
     shutil.rmtree(shard.dir / "etcd")
     shard.run("cluster", "start", "etcd")
+    shard.await_etcd()
     shard.run("cluster", "start", "n3")
     shard.await_state("n3", "catching_up")
     shard.run(

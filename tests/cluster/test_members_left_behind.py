@@ -160,6 +160,7 @@ def test_the_primarys_machine_shows_a_rollback_that_left_the_standbys_out(new_sh
         shard.run("cluster", "stop", name)
     shutil.copytree(shard.dir / "etcd", shard.dir / "snapshot")
     shard.run("cluster", "start", "etcd")
+    shard.await_etcd()
     (shard.dir / "n1").rename(shard.dir / "older")
     shard.run("restore", "--to-name", "good", "--into", shard.dir / "n1")
     shard.run("rollback", "n1", "--yes", "--accept-data-loss", "--without", "n2", "--without", "n3")

@@ -134,6 +134,7 @@ def test_a_rollback_of_a_single_node_is_doubted_only_in_a_copy(new_shard, folder
     original.down()
     copy_of(original, copy)
     copy.run("cluster", "start", "etcd")
+    copy.await_etcd()
     roll_back_alone(copy, folder / "repo")
     assert "If it is a copy" in copy.refusal("backup", "expire", "--keep", 1)
 
@@ -197,6 +198,7 @@ def test_a_single_node_goes_on_after_its_copy_has_expired_the_log_between_them(l
         put_in_place(folder / "original" / part.name, part)
     for name in ("etcd", "n1"):
         lone_node.run("cluster", "start", name)
+    lone_node.await_etcd()
     lone_node.await_state("n1", "catching_up")
     assert "--without-repository" in lone_node.refusal("failover", "--accept-data-loss")
     lone_node.run("failover", "--accept-data-loss", "--without-repository")
