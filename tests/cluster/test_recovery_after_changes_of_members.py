@@ -85,6 +85,7 @@ def start_the_pair(shard):
         shard.run("cluster", "start", name, check=False)
     for name in ("n1", "n2"):
         shard.await_state(name, "catching_up")
+    shard.await_etcd()
 
 
 def hide_the_notices(shard):

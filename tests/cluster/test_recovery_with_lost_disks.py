@@ -18,6 +18,7 @@ def restart_beside_an_empty_etcd(shard, names, emptied=()):
         shard.run("cluster", "start", name)
     for name in names:
         shard.await_state(name, "catching_up")
+    shard.await_etcd()
 
 
 def await_copy_of_record(shard, name, words):

@@ -1,6 +1,6 @@
 """A resync that is asked for again trusts nothing that an interrupted one did."""
 
-from harness import STEADY
+from harness import STEADY, eventually
 
 PAGE = 8192
 
@@ -22,5 +22,6 @@ def test_it_mends_damage_before_the_old_mark(new_shard):
         pages.seek(500 * PAGE)
         pages.write(b"damage" * 7 * PAGE)
     shard.run("cluster", "start", "n2", env={"TIDELINE_FAULTS": "resync.before_batch=sleep:2000"})
+    eventually("n2 answers", lambda: shard.node("n2")["state"] != "down")
     shard.run("resync", "n2")
     shard.run("compare")

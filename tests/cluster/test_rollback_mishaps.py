@@ -78,6 +78,7 @@ def test_a_leader_takes_an_older_etcd_for_no_damage_of_its_own(steady_shard):
     for name in ("etcd", "n3"):
         shard.run("cluster", "start", name, check=False)
     eventually("n3 looks at its plan", lambda: "finishing a rollback" in (shard.dir / "n3.log").read_text())
+    shard.await_etcd()
     assert shard.heard("recover-etcd").returncode == 0
     eventually("a decision", lambda: shard.node("n3")["state"] in ("standby", "primary", "unusable"))
     assert shard.node("n3")["state"] != "unusable"

@@ -81,6 +81,7 @@ def test_the_shard_goes_on_as_a_refused_rollback_advises(shard):
     assert "tideline resync" in shard.refusal("rollback", "n1", "--yes")
     for_each(shard, "start", "n1", "n2", "n3")
     eventually("it resumes", lambda: shard.run("resume", check=False).returncode == 0)
+    shard.await_state("n1", "catching_up")
     shard.run("resync", "n1")
     assert shard.sql(PAID, node=shard.primary()) == [(1, 5)]
 
@@ -90,6 +91,7 @@ def test_a_rollback_outlasts_a_snapshot_of_etcd_from_before_it(shard):
     for_each(shard, "stop", "n3", "n2", "n1", "etcd")
     shutil.copytree(shard.dir / "etcd", shard.dir / "snapshot")
     for_each(shard, "start", "etcd")
+    shard.await_etcd()
     restore(shard, "n1")
     shard.run("rollback", "n1", "--yes", "--accept-data-loss")
     for_each(shard, "stop", "etcd")

@@ -154,6 +154,7 @@ def test_a_forced_failover_takes_what_only_the_second_has(new_shard, folder, sec
 def test_recovering_etcd_takes_what_only_the_second_has(new_shard, folder):
     shard, behind, others = lose_a_payment_but_for_the_second(new_shard, folder)
     empty_etcd(shard)
+    shard.await_etcd()
     shard.run("recover-etcd", "--without", min(others), "--without", max(others), "--accept-data-loss")
     assert shard.primary() == behind
     assert shard.sql(COUNT) == [(1,)]

@@ -488,6 +488,7 @@ def test_slots_outlive_etcd(steady_shard):
     eventually("the slot is free", lambda: not of_slot(shard, "active"))
     shutil.rmtree(shard.dir / "etcd")
     shard.run("cluster", "start", "etcd")
+    shard.await_etcd()
     shard.run("recover-etcd")
     shard.run("status", "--wait", "90s")
     assert first_transaction(shard.conninfo()) == [1]

@@ -137,6 +137,7 @@ def test_a_last_node_that_has_diverged_says_to_restore(new_shard):
     for name in ("n2", "n3"):
         shard.run("cluster", "start", name)
         shard.await_state(name, "catching_up")
+    shard.await_etcd()
     shard.run("failover", "--accept-data-loss")
     shard.sql(PAY, node=shard.primary())
     shard.await_archive()

@@ -22,6 +22,8 @@ def follow_and_pause(shard, source, schema, published):
     subscribe(shard, source, schema, published)
     assert outcome(shard, source) == "caught up"
     shard.sql("ALTER SUBSCRIPTION s DISABLE")
+    # That only asks the stream to end. One that still met the backlog could leave its error on show.
+    eventually("it has ended", lambda: not shard.sql("SELECT 1 FROM pg_stat_subscription WHERE pid > 0"))
 
 
 @pytest.mark.parametrize("kind", ["postgresql", "shard"])

@@ -66,6 +66,8 @@ def test_a_forced_failover_of_a_copy_claims_nothing(lone_node, new_shard, run_di
         file.unlink()
     shard.run("cluster", "start", "etcd")
     shard.run("cluster", "start", "n1")
+    shard.await_etcd()
+    shard.await_state("n1", "catching_up")
     shard.run("failover", "--accept-data-loss", "--without-repository")
     eventually("it pulses", lambda: list(shard.dir.glob(f"repo/pulses/{shard.status()['timeline']:016x}-*")))
     has_claimed = bool(list(shard.dir.glob("repo/log/claim-*")))

@@ -106,6 +106,7 @@ def test_a_shard_restarts_after_a_loss_was_accepted_on_an_old_record(new_shard):
         shard.run("node", "add", "n4")
         crash(shard, "n4")
         (shard.dir / "repo").rename(shard.dir / "unmounted")
+    shard.await_etcd()
     shard.run("failover", "--accept-data-loss", "--without-repository")
     primary = shard.primary()
     remote = harness.Shard("--config", shard.dir / f"{primary}.toml")
