@@ -28,7 +28,7 @@ def restart(shard, node, *settings):
 
 
 def test_one_old_file_expires_nothing(new_shard):
-    shard = new_shard().up(settings=[*SCHEDULE, "backup_keep=100"])
+    shard = new_shard().up(settings=[*SCHEDULE, "backup_keep=100", STEADY])
     eventually("the files have agreed", lambda: setting(shard, "backup_keep")["shard"] == "100")
     restart(shard, "n2", "backup_keep=1")
     eventually("there are backups", lambda: len(complete(shard)) >= 3)

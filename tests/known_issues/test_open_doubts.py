@@ -69,7 +69,7 @@ def test_a_replacement_joins_though_its_etcd_was_not_noted_yet(machines, folder,
 
 @known_issue("a change of members by a copy of the shard stops the original, if they share a repository")
 def test_the_original_elects_after_a_copy_has_changed_its_members(new_shard, run_dir):
-    original, copy = new_shard().up(), new_shard("copy")
+    original, copy = new_shard().up(settings=[harness.STEADY]), new_shard("copy")
     original.await_archive()
     original.down()
     shutil.copytree(original.dir, copy.dir, ignore=shutil.ignore_patterns("repo"))
