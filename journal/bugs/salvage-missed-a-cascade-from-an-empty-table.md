@@ -6,9 +6,3 @@
 - **Fix.** It also is one if the parent's files are gone.
 - **Test.** `test_a_truncation_may_cascade_from_a_table_that_had_no_rows`.
 - **Cost.** A rewrite of the parent gives the same doubt.
-
-## Left as it is: a row that was linked after the moment
-
-The same check gave a row another parent after the moment, and then deleted that parent. The row is not found, and the command exits 0.
-It referred to no lost row at the moment, which is the manual's rule. The manual now says so in plain words, and that `--before-commit` leaves no such gap.
-The two moments are the same as if the row had been rightly deleted. A doubt for each such row would need a search of all of every referring table, and would fail every salvage where one of them has deletions of its own.
