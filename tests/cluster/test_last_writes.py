@@ -230,3 +230,23 @@ def test_a_failover_without_one_saver_is_refused_if_the_others_log_is_damaged(st
     shard.run("cluster", "start", away)
     shard.run("failover", "--to", away, check=False)  # It may have been elected already.
     assert shard.sql(PAID, node=shard.primary()) == paid
+
+
+def test_a_forced_failover_that_crashed_excuses_no_folder_that_lacks_archived_writes(lone_node, run_dir):
+    lone_node.sql(TABLE)
+    lone_node.await_archive()
+    lone_node.snapshot("n1", "older")
+    paid = lone_node.sql(PAY)
+    lone_node.await_archive()
+    crash(lone_node, "n1")
+    for mark in run_dir.iterdir():  # So it waits, though its log has all of the archive.
+        mark.unlink()
+    lone_node.run("cluster", "start", "n1", env={"TIDELINE_FAULTS": "election.claimed=crash"})
+    eventually("n1 waits", lambda: "TIDELINE_MARK_DIR" in lone_node.reason("n1"))
+    lone_node.run("failover", "--accept-data-loss", check=False)
+    lone_node.await_state("n1", "down")
+    lone_node.run("cluster", "stop", "n1")
+    shutil.rmtree(lone_node.dir / "n1")
+    (lone_node.dir / "older").rename(lone_node.dir / "n1")
+    lone_node.run("cluster", "start", "n1")
+    assert lone_node.sql(PAID, node=lone_node.primary()) == paid

@@ -271,7 +271,7 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
   losses.second_repository |= record.lost_second_repository;
   const bool takes_archive = mandate == Mandate::kAcceptDataLoss || record.awaits_archive;
   std::vector<NodeReport> known(probed.begin(), probed.end());
-  bool lacks_archived_log = false;
+  bool needs_archive = false;
   if (takes_archive) {
     TRY(check_against_members(record, probed));
     // Read here as well, so that a refusal changes nothing, and the claim is later than all that is archived.
@@ -281,7 +281,9 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
             .log;
     TRY(check_could_take(archive, record, probed, links.config.name));
     known.push_back(archive.as_report());
-    lacks_archived_log = archive.is_ahead_of(record, probed);
+    // One that saves alone may come back on an older folder, which after this claim nothing else would show.
+    const bool saves_alone = record.members.size() == 1 || record.growing;
+    needs_archive = archive.is_ahead_of(record, probed) || (saves_alone && archive.end != Lsn());
     if (!losses.repository) TRY(check_keeps_rollback(record, probed, archive));
   } else {
     TRY(check_record_is_current(standing, links, record, probed, called_off, losses.members));
@@ -295,9 +297,9 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
   if (mandate == Mandate::kAcceptDataLoss || abandons) claim.lossy_timeline = claim.claimed.number;
   if (mandate == Mandate::kAcceptDataLoss) {
     // That loss is not of archived log. Should this election fail, the next must fetch it.
-    claim.awaits_archive = lacks_archived_log;
-    claim.lost_repository = lacks_archived_log && losses.repository;
-    claim.lost_second_repository = lacks_archived_log && losses.second_repository;
+    claim.awaits_archive = needs_archive;
+    claim.lost_repository = needs_archive && losses.repository;
+    claim.lost_second_repository = needs_archive && losses.second_repository;
   }
   if (mandate != Mandate::kAcceptDataLoss && abandons) {
     claim.abandoning_timeline = claim.claimed.number;
