@@ -11,3 +11,13 @@
 **Test.** `test_so_it_does_after_a_rollback_in_between`.
 
 **Cost.** A node that missed both a failover and a rollback reads the log that it gives up.
+
+## A rollback that itself accepted the loss
+
+**Found by** the outside check of the core. The archive lacked the last commits, and `rollback --accept-data-loss` gave them up. The other nodes returned with that log, cut it unread, and 400 of 500 invoice numbers were given twice.
+
+**Fix.** With that flag a rollback skips one timeline's number, as a failed election does. So it no longer follows any log directly. The test is `test_so_it_does_after_a_rollback_that_accepted_the_loss`.
+
+**Not chosen.** A new field in the shard's record, which 0.5.0 would drop. Reading the log after every rollback, which would slow the usual one.
+
+**Cost.** After such a rollback each other node reads the log that it gives up. If that timeline is later lost as a whole, sequences leap once more.

@@ -170,7 +170,7 @@ Result<> roll_back_stopped(const RollbackFlags& flags) {
   if (!flags.accept_data_loss) TRY(all_archived);
   const History kept =
       TRY(history_after_rollback(*repository, std::max(before.claimed, control->state().promised),
-                                 control->state().history, target, {}));
+                                 control->state().history, target, flags.accept_data_loss, {}));
   const Timeline timeline = kept.newest();
   ProgressLine progress;
   GivenUpReader reader(repository, kept,

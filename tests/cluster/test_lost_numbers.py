@@ -64,6 +64,21 @@ def test_so_it_does_after_a_rollback_in_between(steady_shard):
     assert shard.sql(NEXT, node=shard.primary()) > given
 
 
+def test_so_it_does_after_a_rollback_that_accepted_the_loss(steady_shard):
+    shard = steady_shard
+    shard.sql("CREATE SEQUENCE invoice")
+    shard.run("backup", "create")
+    shard.run("restore-point", "good")
+    given = write_without_n3_and_crash(shard, "SELECT nextval('invoice') FROM setval('invoice', 5000000000)")
+    shutil.rmtree(shard.dir / "n3")
+    shard.run("restore", "--to-name", "good", "--into", shard.dir / "n3")
+    shard.run("rollback", "n3", "--yes", "--accept-data-loss")
+    for name in ("n3", "n1"):
+        shard.run("cluster", "start", name)
+    shard.await_state("n1", "standby")
+    assert shard.sql("SELECT nextval('invoice')", node=shard.primary()) > given
+
+
 @pytest.mark.parametrize("role", ["standby", "primary"])
 def test_a_rewind_of_a_stopped_node_keeps_those_numbers(steady_shard, role):
     shard = steady_shard

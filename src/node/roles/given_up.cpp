@@ -16,11 +16,11 @@ constexpr std::uint64_t kProgressBytes = 16 * kMiB;
 }  // namespace
 
 Result<History> history_after_rollback(repo::Repository& repository, Timeline newest, const History& kept,
-                                       Lsn target, const std::stop_token& stop) {
+                                       Lsn target, bool may_lose, const std::stop_token& stop) {
   const repo::ArchiveIndex archive = TRY(repo::ArchiveIndex::open(repository, kept, stop));
   for (const repo::ArchiveIndex::Stream& stream : archive.streams())
     newest = std::max(newest, stream.name.timeline);
-  return kept.branch({newest.number + 1, random_id()}, target);
+  return kept.branch({newest.number + (may_lose ? 2 : 1), random_id()}, target);
 }
 
 Result<> GivenUp::require_all_read() const {

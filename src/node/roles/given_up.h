@@ -11,8 +11,10 @@
 namespace tideline {
 
 // `kept` up to the target, and from there a timeline that is newer than `newest` and than all in the archive.
+// A rollback that `may_lose` log skips a number, so that the other nodes read theirs: see
+// keep_lost_numbers().
 [[nodiscard]] Result<History> history_after_rollback(repo::Repository& repository, Timeline newest,
-                                                     const History& kept, Lsn target,
+                                                     const History& kept, Lsn target, bool may_lose,
                                                      const std::stop_token& stop);
 
 struct GivenUp {

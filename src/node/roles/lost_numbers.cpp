@@ -53,7 +53,8 @@ Result<> keep_lost_numbers(Storage& storage, const ShardRecord& record, Lsn fork
   Log& log = storage.log();
   const Lsn end = log.flushed().get();
   const std::uint64_t timeline = log.history().timeline_until(end).number;
-  // A rollback has read its numbers from the archive. That lacks what a timeline in between gave up.
+  // A rollback has read its numbers from the archive. That lacks what a timeline in between gave up, and
+  // a rollback that accepts a loss leaves a number in between.
   if (fork >= end || record.last_loss() <= timeline || record.last_rollback() == timeline + 1) return {};
 
   const Retention::Hold hold = log.retention().hold_all("the numbers of lost log");

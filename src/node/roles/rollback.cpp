@@ -139,8 +139,8 @@ class Preparation {
         storage_.control().state().condition != Condition::kSound)
       return fail(ErrorCode::kConflict, "a failover or a repair is under way");
     lease_ = TRY(repo::ReaderLease::take(repository_, plan_.needs_from(), stop));
-    staged_.history = summary_.history =
-        TRY(history_after_rollback(*repository_, before_.claimed, plan_.history, plan_.target, stop));
+    staged_.history = summary_.history = TRY(history_after_rollback(
+        *repository_, before_.claimed, plan_.history, plan_.target, request_.accept_data_loss, stop));
     if (!others_save_writes(stop)) TRY(stop_writes(TimeLimit(kLongestDecision, stop).token()));
     TRY(stage_pages(progress, stop));
     TRY(fault_point("rollback.staged"));
