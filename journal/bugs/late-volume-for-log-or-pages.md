@@ -10,3 +10,6 @@
 A resyncing node that starts without its `log/` still gives that log up, as if the disk were lost. That costs no saved write: it first gives up its trust, and no election counts it until its log is back.
 
 **Cost.** One more `stat` for each call by name, and one update of the control file.
+
+**`tideline rewind` did not look.** The outside check of the core ran it on a stopped node before a volume was mounted. It stored `unusable`, so a sound node needed a resync.
+It now makes the same check as a start, and changes nothing. The test is `test_a_rewind_takes_no_missing_volume_for_damage`.

@@ -116,6 +116,21 @@ def test_a_node_ends_when_a_volume_hides_its_files(lone_node, part):
 
 
 @pytest.mark.parametrize("part", ["log", "pages"])
+def test_a_rewind_takes_no_missing_volume_for_damage(steady_shard, part):
+    shard, point = steady_shard, steady_shard.dir / "n3" / part
+    shard.sql("CREATE TABLE entry (id bigserial PRIMARY KEY, note text)")
+    shard.run("backup", "create", "--from", "n3", "--checkpoint-spread", "1ms")
+    shard.run("cluster", "stop", "n3")
+    point.rename(shard.dir / "volume")
+    point.mkdir()
+    assert "mount that" in shard.refusal("rewind", "n3")
+    point.rmdir()
+    (shard.dir / "volume").rename(point)
+    shard.run("cluster", "start", "n3")
+    shard.await_state("n3", "standby")
+
+
+@pytest.mark.parametrize("part", ["log", "pages"])
 def test_a_node_that_has_lost_a_volume_can_be_resynced(shard, part):
     shard.sql("CREATE TABLE entry (id bigserial PRIMARY KEY, note text)")
     shard.run("backup", "create", "--from", "n3", "--checkpoint-spread", "1ms")

@@ -2,6 +2,7 @@
 #include "node/roles/manual_rewind.h"
 
 #include "node/config/settings.h"
+#include "node/parts/missing_volume.h"
 #include "node/roles/lost_numbers.h"
 #include "node/roles/page_sources.h"
 #include "pages/files.h"
@@ -85,6 +86,7 @@ Result<RewindSummary> rewind_stopped_node(const Config& config, bool dry_run, Co
   const PeerIdentity self = TRY(peer_identity(config, record.id));
   const PrimaryGreeting greeting = TRY(greeting_of(config, self, record, primary));
 
+  TRY(require_volumes(storage.control()));
   const auto repair = [&]() -> Result<RewindSummary> {
     TRY(storage.open_log());
     const PrimaryFacts facts = primary_facts(config, greeting, {});
