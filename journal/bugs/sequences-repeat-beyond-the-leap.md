@@ -11,3 +11,11 @@
 
 **Second reading: it holds, for the runs that it names.** They are alike on the third disk, in etcd and in the repository. A leap of random size would only make a repeat unlikely.
 It shows that no fix is complete while commits go on without both witnesses. It does not cover the usual case, in which etcd is there: a large `setval` could wait for it. That part is a choice of cost.
+
+**Three designs for the usual case.** They were worked out against the code, and none was built.
+
+| Design | Why not |
+|---|---|
+| Note a sequence's position in etcd before it goes further than a leap | That is a new stored form with an entry for each sequence, which 0.5.0 drops when it writes the record. A rollback and a restore would have to carry it. `nextval` would wait for etcd, and a sequence of six digits would do so every 10,000 draws |
+| Wait for the archive in such a `setval` | A forced failover already takes all that is archived, so this helps only for the archive's delay. It does nothing while the repository is away, as in the test |
+| Note one number for the whole shard: how many leaps are due | A `setval` to near the end of one sequence would use up all the others |

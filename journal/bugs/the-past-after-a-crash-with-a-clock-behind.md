@@ -33,3 +33,10 @@ The successor, which was down meanwhile, finds the same bytes and the same time 
 | It is replaced before then by a standby that ran on | That one trusts the clock that it heard, and could read the pulses too |
 
 The last was seen once, and has no test of its own.
+
+**Two designs for a node that leads again.** They were worked out against the code, and neither was built.
+
+| Design | Why not |
+|---|---|
+| Keep both clocks in the machine's memory, as a single node keeps its position | That would pass the test, which only kills the process. But a clock mostly goes back in a reboot, which empties that memory |
+| Write the time to a file in the data folder twice a second | It needs a new stored form, and a sync each time on the disk that commits wait for. A full or hung disk would leave it stale, as an absent repository leaves the pulse. A clock that is behind by less than the outage and that interval would still pass |
