@@ -29,7 +29,28 @@ Its machine went back, etcd was lost, and the listing of the notices failed. `re
 
 **Fix.** A repository that gives its identity within five seconds must list its notices too, and gets a minute for that. The test is `test_a_recovery_takes_no_unread_notices_for_none`. Nobody but its author has tested this fix.
 
-## Still open: a repository that is away
+## A repository that is away
 
-The same happens if the whole repository is away. The nodes then look like [a sound shard after a power cut](a-forgotten-change-of-members.md), whose recovery the manual promises without the repository.
-To refuse there whenever the primary has restarted would close this. It was not tried. `test_a_recovery_without_the_repository_passes_over_no_removal` is expected to fail.
+The same happened if the whole repository was away. The nodes then look like [a sound shard after a power cut](a-forgotten-change-of-members.md).
+An election must go on there by itself. This command has an operator, who can bring the repository back or say that it is lost.
+
+**Fix.** Without the repository the command refuses, unless processes that ran on rule the case out. Either no member has restarted, or the recorded primary and one of its synchronous standbys are still on their timeline.
+`--without-repository` goes on, and so does `--accept-data-loss`, as before.
+
+**A wrong guess.** That the primary's process alone is proof. The standby of a pair can be elected while that one is cut off, remove it, save alone, and then go back.
+
+**Tests.** `test_a_recovery_without_the_repository_passes_over_no_removal` failed without the fix. `test_a_sound_shard_recovers_without_the_repository` shows both ways on.
+
+**Two older tests had to change.** Both recover an older etcd after the primary's restart, with the repository away, which no node can tell from this loss. They now pass `--without-repository` there, and check the same payments.
+
+**Cost.** A sound shard that loses etcd's data, restarts and cannot reach its repository needs one more flag. With that flag the command also needs a second repository to answer, or to be declared lost.
+
+**What is left.** A change of which the repository never heard, since it was away then too, is [the older bug](a-forgotten-change-of-members.md).
+
+## A repository that is slow
+
+**Found by** the outside check of the operator's tools. At 2.7 s a request the repository passed for away. At 0.2 s the look at the archive ran out of `failover_timeout`, and passed for an empty one.
+
+**Fix.** A repository gets 15 s to give its identity, and then a minute for the archive too. A slower one counts as away, with the refusal above. The test is `test_a_recovery_hears_a_slow_archive`.
+
+**Cost.** The command takes 15 s beside a repository that hangs, and up to 5 s more beside a second one that does.

@@ -58,6 +58,12 @@ bool may_be_left_behind(const ShardRecord& record, Reports reports) {
   return primary == nullptr || !is_named(record, *primary) || primary->promised != record.timeline;
 }
 
+bool may_have_forgotten_members(const ShardRecord& record, Reports reports) {
+  if (std::ranges::all_of(reports, [&](const NodeReport& node) { return is_named(record, node); }))
+    return false;
+  return may_be_left_behind(record, reports) || !still_leads(record, record.seat(record.primary), reports);
+}
+
 Doubt doubt_about(const ShardRecord& record, const Seat& asker, Reports reports, Restarts restarts) {
   Names members;
   for (const Member& member : record.members) members.push_back(member.name);

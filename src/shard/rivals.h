@@ -15,6 +15,10 @@ namespace tideline {
 // doubt_about() leaves that out. `reports` are from before the fence.
 [[nodiscard]] bool may_be_left_behind(const ShardRecord& record, Reports reports);
 
+// With no etcd to go by: whether one that has restarted may have led and changed the members since, and be
+// back on an older disk. `reports` are of all members, from before the fence.
+[[nodiscard]] bool may_have_forgotten_members(const ShardRecord& record, Reports reports);
+
 // What must still speak for the record. It always does if all of etcd has run on: see Continuity.
 enum class Doubt : std::uint8_t {
   kNone,

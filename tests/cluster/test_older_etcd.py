@@ -25,11 +25,12 @@ def leader_or_reason(shard, name, *words):
     return shard.status()["primary"]
 
 
-def recover_if_need_be(shard):
+def recover_if_need_be(shard, repository="there"):
     """A node that was killed before it had kept its copy of the record has only its log to show."""
+    words = ["recover-etcd", *(["--without-repository"] if repository == "away" else [])]
     eventually(
         "a current record",
-        lambda: shard.status()["primary"] or shard.run("recover-etcd", check=False).returncode == 0,
+        lambda: shard.status()["primary"] or shard.run(*words, check=False).returncode == 0,
     )
 
 
@@ -389,7 +390,7 @@ def test_a_snapshot_passes_over_no_write_that_the_archive_missed(new_shard, repo
     assert not leader_or_reason(shard, "n2", "waiting for n1 and n4 and n5")
     for name in ("n1", "n4", "n5"):
         shard.run("cluster", "start", name)
-    recover_if_need_be(shard)
+    recover_if_need_be(shard, repository)
     shard.primary()
     payments.check(shard.conninfo())
 
@@ -424,7 +425,7 @@ def test_a_disk_from_before_the_first_election_does_not_start_the_shard_anew(fol
     assert not leader_or_reason(shard, "n1", "waiting for n3, since", "Bring back n3")
 
     shard.start("n3", "serve")
-    recover_if_need_be(shard)
+    recover_if_need_be(shard, repository)
     assert shard.sql(PAID, node=shard.primary()) == [(1, 5)]
 
 

@@ -52,6 +52,18 @@ TEST(Rivals, OnlyTheRecordedPrimaryShowsThatNobodyWentOnAlone) {
   EXPECT_FALSE(may_be_left_behind(record, std::vector{named(1), named(2)}));
 }
 
+TEST(Rivals, OnlyProcessesThatRanOnShowThatNoChangeOfMembersIsForgotten) {
+  ShardRecord record = shard_of(3, {"n2", "n3"});
+  EXPECT_FALSE(may_have_forgotten_members(record, std::vector{named(1), named(2), restarted(3)}));
+  EXPECT_TRUE(may_have_forgotten_members(record, std::vector{restarted(1), named(2), named(3)}));
+  // The standby of a pair can be elected without the primary hearing of it.
+  EXPECT_TRUE(may_have_forgotten_members(shard_of(2, {"n2"}), std::vector{named(1), restarted(2)}));
+  EXPECT_FALSE(may_have_forgotten_members(shard_of(2, {}), std::vector{named(1), restarted(2)}));
+  record.claimed = {2, 22};
+  EXPECT_TRUE(may_have_forgotten_members(record, std::vector{named(1), named(2), restarted(3)}));
+  EXPECT_FALSE(may_have_forgotten_members(record, std::vector{named(1), named(2), named(3)}));
+}
+
 TEST(Rivals, TwoSuspectsNeedTheRepositoryAndNoRivalsNotice) {
   ShardRecord record = shard_of(5, {"n2", "n3"});
   std::vector reports{named(2), named(3), named(4)};

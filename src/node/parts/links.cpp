@@ -16,4 +16,11 @@ Result<> Links::join(const std::string& shard_id, Incarnation incarnation) {
   return {};
 }
 
+Result<> Links::await_own_report() const {
+  constexpr Duration kPatience = 30s;
+  if (report_is_whole.wait_until(now() + kPatience)) return {};
+  return fail(ErrorCode::kUnavailable, "{} is still opening its log, and does not answer for it yet; retry",
+              config.name);
+}
+
 }  // namespace tideline

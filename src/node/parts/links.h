@@ -9,6 +9,7 @@
 #include "node/peers/strays.h"
 #include "node/repository/repository_link.h"
 #include "replication/peer_server.h"
+#include "runtime/promise.h"
 #include "shard/losses.h"
 
 namespace tideline {
@@ -21,6 +22,8 @@ class Links {
 
   // For the role thread, once it knows the shard's id.
   [[nodiscard]] Result<> join(const std::string& shard_id, Incarnation incarnation);
+  // For a command that counts this node's own report, which shows no log for a while after join().
+  [[nodiscard]] Result<> await_own_report() const;
   [[nodiscard]] bool is_member(const ShardRecord& record) const {
     return record.has(config.name, config.peer_address);
   }
@@ -43,6 +46,7 @@ class Links {
   std::unique_ptr<PeerWatch> others;
   RepositoryLink repo{config};
   std::atomic<bool> joined = false;
+  const Promise<bool> report_is_whole;
 };
 
 }  // namespace tideline

@@ -199,6 +199,7 @@ void record_stop(Storage& storage, Standing& standing, Links& links, std::option
 Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links, const Names& lost) {
   if (!links.joined)
     return fail(ErrorCode::kUnavailable, "{} has not joined its shard yet", links.config.name);
+  TRY(links.await_own_report());
   const std::stop_token stop = standing.stopping();
   const ShardRecord record = TRY(links.records.refresh(stop));
   const std::vector<NodeReport> reports =

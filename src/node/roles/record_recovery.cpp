@@ -7,12 +7,14 @@
 #include "node/roles/archived_log.h"
 #include "repo/store/notices.h"
 #include "shard/notice.h"
+#include "shard/rivals.h"
 #include "shard/sync_set.h"
 
 namespace tideline {
 namespace {
 
 constexpr Duration kPatience = 5s;
+constexpr Duration kWaitForRepository = 15s;
 constexpr Duration kLongestRead = 1min;
 
 Result<std::vector<NodeReport>> ask_everyone(Standing& standing, Links& links, const ShardRecord& record,
@@ -34,16 +36,17 @@ std::uint64_t last_announced(const Notices& notices) {
   return 0;
 }
 
-bool is_there(repo::Repository& repository, const std::stop_token& stop) {
-  const TimeLimit limit(kPatience, stop);
-  return repository.connect(limit.token()) && repository.read_shard_id(limit.token());
+// The command may do without the repository only if nothing is missing.
+bool goes_without_repository(Links& links, const Losses& losses, const std::stop_token& stop) {
+  const auto& repository = links.repo.repository();
+  if (!repository || losses.repository || !losses.members.empty()) return false;
+  const TimeLimit limit(kWaitForRepository, stop);
+  return !repository->connect(limit.token()) || !repository->read_shard_id(limit.token());
 }
 
-// The repository may be away unless a member is missing, as for the archive. One that is there must be heard.
 Result<Notices> read_repositorys_notices(Links& links, const Losses& losses, const std::stop_token& stop) {
   const auto& repository = links.repo.repository();
-  if (!repository || losses.repository || (losses.members.empty() && !is_there(*repository, stop)))
-    return Notices();
+  if (!repository || losses.repository) return Notices();
   Result<Notices> notices = repo::read_notices(*repository, TimeLimit(kLongestRead, stop).token());
   if (notices) return notices;
   return fail(ErrorCode::kUnavailable,
@@ -106,6 +109,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
     return fail(ErrorCode::kUnavailable, "{} has no copy of the shard record; ask another node",
                 links.config.name);
   }
+  TRY(links.await_own_report());
   const ShardRecord known = *links.records.known();
   if (std::ranges::count(losses.members, links.config.name) > 0)
     return fail(ErrorCode::kInvalid, "{} is running; it cannot be left out", links.config.name);
@@ -117,15 +121,17 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   record.timeline = {};  // Nobody knows any more which timeline was recorded, so all count.
 
   // The archive is read before the members are asked, since a primary may still be adding to both.
+  const bool is_away = goes_without_repository(links, losses, standing.stopping());
   const std::array own{standing.report()};
   const ArchivedLog archive =
       losses.members.empty() && !losses.repository && !losses.second_repository
-          ? glance_at_archives(links, known, own[0].history, links.config.failover_timeout,
-                               standing.stopping())
+          ? glance_at_archives(links, known, own[0].history,
+                               is_away ? links.config.failover_timeout : kLongestRead, standing.stopping())
                 .proven
           : TRY(account_for_archives(links.repo, known, own[0].history, own, losses, standing.stopping()))
                 .log;
-  const Notices notices = TRY(read_repositorys_notices(links, losses, standing.stopping()));
+  const Notices notices =
+      is_away ? Notices() : TRY(read_repositorys_notices(links, losses, standing.stopping()));
   std::vector<NodeReport> probed = TRY(ask_everyone(standing, links, record, {.patience = kPatience}));
   record.revision = TRY(revision_to_replace(links, known, probed));
   for (const NodeReport& report : probed) {
@@ -159,6 +165,13 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   if (whole) whole = require_one_history(known, probed, best_log(record, probed, known.primary));
   if (whole && leaves_out) whole = require_no_sole_holder(known, probed, archive.history);
   if (!accept_data_loss) TRY(whole);
+  if (!accept_data_loss && is_away && may_have_forgotten_members(known, probed)) {
+    return fail(
+        ErrorCode::kUnavailable,
+        "the repository is away, and nothing else shows that no restarted node has forgotten a change "
+        "of members, with the writes since. Nothing was changed; bring it back. If it is gone for "
+        "good, or no machine was put back to older disks, pass --without-repository");
+  }
   probed.push_back(archive.as_report());
   for (const NodeReport& report : probed) record.claimed = std::max(record.claimed, report.promised);
   record = with_claim(record, "", probed, random_id());

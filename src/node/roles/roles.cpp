@@ -298,6 +298,7 @@ void run_roles(Storage& storage, Standing& standing, Links& links, Service& serv
   // So that the first report is whole. get_ready() handles a failure.
   if (require_log_volume(storage.control())) (void)storage.open_log();
   standing.recall_members_mark(read_members_mark(*links.records.known(), links.config));
+  links.report_is_whole.keep(true);
   const std::unique_ptr<PeerService> answers = serve_members(storage, standing, links, service);
   const HealthWatch health(links.config, storage, standing, links.records, *links.peers, *links.others);
 
