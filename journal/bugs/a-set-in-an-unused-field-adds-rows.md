@@ -10,6 +10,9 @@
 
 **Not chosen.** Taking the field out while binding. That would have hidden the other fields from the check of grouping, and left the NULL.
 
+**What the fix broke.** Its check found that `(NULL::int[])[1:generate_series(1, 3)]` now gave one row, where PostgreSQL and 0.5.0 give three. A slice, and a subscript of `jsonb`, are strict calls here and not there. Folding now leaves them if they hold a set.
+[Other folds of PostgreSQL's](a-set-that-postgresql-folds-away-adds-rows.md) still differ.
+
 **Test.** The last queries of `tests/differential/cases/repeated_effects.sql`.
 
 **Cost.** None.

@@ -1,5 +1,6 @@
-"""Open differences from PostgreSQL in listings and the count of effects."""
+"""Open differences from PostgreSQL in listings, and in the count of effects and of rows."""
 
+import pytest
 from harness import connect, sql
 from known_issues import known_issue, shows_the_bug
 
@@ -29,3 +30,30 @@ def test_a_term_that_both_arms_share_has_its_effects_once(lone_node, postgres):
     ours = draws(lone_node.conninfo())
     with shows_the_bug():
         assert ours == [(1,)]
+
+
+@known_issue("PostgreSQL folds more expressions away, and with them a set-returning call inside")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT one(NULL, generate_series(1, 3))",
+        "SELECT n + generate_series(1, 3) FROM (SELECT NULL::int AS n) s",
+        "SELECT ROW(1, generate_series(1, 3)) IS NULL",
+        "PREPARE p(int) AS SELECT $1 + generate_series(1, 3); EXECUTE p(NULL)",
+    ],
+)
+def test_a_set_that_cannot_change_the_result_adds_no_rows(lone_node, postgres, query):
+    def count_rows(conninfo):
+        with connect(conninfo) as session:
+            session.execute("CREATE FUNCTION one(int, int) RETURNS int STRICT LANGUAGE sql AS 'SELECT 1'")
+            for statement in query.split(";"):
+                cursor = session.execute(statement)
+            count = len(cursor.fetchall())
+            session.rollback()
+        return count
+
+    assert count_rows(postgres) == 1
+    ours = count_rows(lone_node.conninfo())
+    assert ours in (1, 3)
+    with shows_the_bug():
+        assert ours == 1

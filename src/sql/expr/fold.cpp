@@ -110,6 +110,12 @@ bool is_cheap(const Expr& node) {
   return info_of(element(node.args[0]->type.id)).category == 'N' && info_of(to).category == 'N';
 }
 
+// Such calls are subscripts to PostgreSQL. The path that j[k] makes for #> has no place in the text.
+bool is_subscript(const Expr& node) {
+  const std::string_view name = function_name(node);
+  return name == kArraySlice || (name == "#>" && node.args[1]->kind == kArray && node.args[1]->location < 0);
+}
+
 // `node` is `root` with its arguments folded.
 [[gnu::noinline]] ExprPtr evaluate_if_constant(const ExprPtr& root, ExprPtr node, const Folding& how) {
   if (node != root && !node->sorted.empty())
@@ -119,8 +125,10 @@ bool is_cheap(const Expr& node) {
     require_comparable(node->type.id, "ordering", node->location);
   const bool strict =
       node->kind == kCompare || node->kind == kCast || (node->kind == kCall && node->function->strict);
-  if (strict && std::ranges::any_of(node->args, is_null_constant))
-    return make_constant(node->type, {}, node->location);
+  if (strict && std::ranges::any_of(node->args, is_null_constant)) {
+    const bool keeps_rows = is_subscript(*node) && contains(*node, kSetCall);
+    return keeps_rows ? node : make_constant(node->type, {}, node->location);
+  }
   if (node->volatility != Volatility::kImmutable || !std::ranges::all_of(node->args, is_constant) ||
       (how.only_cheap && !is_cheap(*node)))
     return node;

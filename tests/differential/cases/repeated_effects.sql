@@ -21,4 +21,8 @@ SELECT NULL::int + generate_series(1, 3), generate_series(1, 2)
 SELECT nullif(1, 2) + generate_series(1, 3)
 SELECT nullif(1, 1) + generate_series(1, 3)
 SELECT n, NULL::int + generate_series(1, 3) FROM items ORDER BY n LIMIT 3
+SELECT (NULL::int[])[1:generate_series(1, 3)]
+SELECT (ARRAY[generate_series(1, 3)])[1:NULL]
+SELECT (NULL::jsonb)[generate_series(1, 3)]
+SELECT NULL::jsonb #> ARRAY[generate_series(1, 3)::text]
 DROP SCHEMA once CASCADE; RESET search_path
