@@ -69,7 +69,7 @@ SPOILERS = {
     "shown alone": lambda record: record.alone.append((0, time.monotonic())),
     "restore goes too far": lambda record: setattr(last_read(record), "holds_none_after", 1),
     "stale read": lambda record: add_early_read(record, holds_all_before=time.monotonic()),
-    "node went back": add_early_read,
+    "node went back": lambda record: add_early_read(record, sent=time.monotonic()),
     "discarded write shown": lambda record: last_read(record).heads[0].reverse(),
     "wrong large value": lambda record: last_read(record).contents[0].reverse(),
     "wrong cold rows": lambda record: last_read(record).contents[1].reverse(),
