@@ -543,6 +543,7 @@ def test_standbys_learn_from_their_primary_that_etcd_went_back(new_shard):
     shard.run("resync", "n2")  # So it has surely asked n1 since.
     sql(conninfo, "INSERT INTO payments VALUES (1, 5)")
     shard.kill("n1", "n5")
+    shard.await_etcd()
     assert "newer shard record" in shard.refusal("failover", "--to", "n2")
 
 
