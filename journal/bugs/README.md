@@ -30,6 +30,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A dump fails after a rollback past `MAXVALUE`](a-dump-fails-past-maxvalue.md)
 - [`pg_dump -C` after `REVOKE TEMPORARY` does not load into a shard](a-dump-with-create-does-not-load.md)
 - [A failed rollback left a primary that could not write to etcd without clients](a-failed-rollback-stranded-the-primary.md)
+- [A rollback that had failed took effect](a-failed-rollback-took-effect.md)
 - [A write that failed had returned rows](a-failed-write-returned-rows.md)
 - [A failover between the parts of a first copy stopped it](a-failover-between-parts-stopped-a-first-copy.md)
 - [A far standby added up to 32 seconds to a failover](a-far-standby-slowed-a-failover.md)
@@ -64,6 +65,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A primary that had lost everything else could not go on](a-last-primary-could-not-give-up-its-witnesses.md)
 - [A late acknowledgement revived a deposed primary](a-late-answer-revived-a-primary.md)
 - [A removal that landed late excused an older disk](a-late-removal-excused-an-older-disk.md)
+- [A late volume ruined a rollback that was under way](a-late-volume-ruined-a-rollback.md)
 - [A region that was left out acknowledged writes](a-left-out-region-took-writes.md)
 - [`LOCK` of one partition holds up statements through its parent](a-locked-partition-holds-up-its-siblings.md)
 - [An accepted loss or a restore forgot younger slots](a-loss-or-a-restore-forgot-younger-slots.md)
@@ -81,10 +83,13 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A partition lost its own `NOT NULL`](a-partition-lost-its-own-not-null.md)
 - [A partition's key was matched as a whole row](a-partitions-key-was-matched-as-a-whole-row.md)
 - [A plain role cannot publish several busy tables at once](a-plain-role-cannot-publish-busy-tables.md)
+- [A test's probe of etcd met half an answer](a-probe-of-etcd-met-half-an-answer.md)
 - [A subscription did not notice a publisher that went back on its timeline](a-publisher-went-back-on-its-timeline.md)
 - [A subscriber kept commits that its publisher had lost](a-publishers-failover-went-unnoticed.md)
 - [At `REPEATABLE READ`, a qualified name gives `40001` for a newer namesake](a-qualified-name-meets-a-newer-namesake.md)
+- [The history window loses the quiet time before a change of primary (open)](a-quiet-spell-is-lost-at-a-change-of-primary.md)
 - [After recover-etcd, the election waited for a repository that was declared lost](a-recovered-etcd-waited-for-a-lost-second.md)
+- [A refusal hid the cast `timestamptz(x)`](a-refusal-hid-a-cast.md)
 - [A refused certificate still cut etcd off](a-refused-certificate-cut-etcd-off.md)
 - [A refused `restore --reuse` grows the folder that it "left as it is"](a-refused-restore-grows-its-folder.md)
 - [The removal that status advised let an election pass over saved writes](a-removal-ended-an-elections-doubt.md)
@@ -105,6 +110,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A role without rights could write, and finish an upgrade](a-role-without-rights-could-write.md)
 - [A rollback to before a subscription's first start hid a gap](a-rollback-before-a-subscriptions-first-start.md)
 - [After a rollback, a returning node's lost numbers were given again](a-rollback-hid-lost-numbers.md)
+- [A rollback sought its target in an old copy of the repository](a-rollback-planned-on-an-old-copy.md)
 - [After a rollback to a restored folder, the other nodes resync](a-rollback-to-a-folder-costs-a-resync.md)
 - [After a rollback, writes waited for another node's resync](a-rollback-waited-for-a-whole-resync.md)
 - [Between one member and two, an older folder led](a-second-member-hid-an-older-folder.md)
@@ -112,6 +118,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A second update of a child did not hold its parent](a-second-update-did-not-hold-the-parent.md)
 - [A set-returning function ran once for each column](a-set-function-ran-once-for-each-column.md)
 - [A set-returning call in an unused field adds rows](a-set-in-an-unused-field-adds-rows.md)
+- [A set-returning call that PostgreSQL folds away adds rows](a-set-that-postgresql-folds-away-adds-rows.md)
 - [A setting for each row outgrew memory](a-setting-for-each-row-outgrew-memory.md)
 - [A single node's disk takes its last writes with it](a-single-nodes-disk-takes-its-last-writes.md)
 - [A slow clock hid the times that a rollback gave up](a-slow-clock-shortened-what-a-rollback-gave-up.md)
@@ -500,6 +507,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [After `recover-etcd --without`, standbys that lagged elected a primary without the holder of saved writes](recovered-record-trusted-laggards.md)
 - [`recover-etcd` asked a node of 0.5.0 beside upgraded ones](recovery-asked-an-older-node.md)
 - [`recover-etcd` asked too few witnesses about changes of members](recovery-asked-too-few-about-members.md)
+- [`recover-etcd` counted a log that was not yet open as empty](recovery-counted-an-unopened-log-as-empty.md)
 - [`recover-etcd` passed over a change of members that a machine recalled](recovery-passed-over-a-marked-change.md)
 - [`recover-etcd` took an empty node for a whole disk](recovery-took-an-empty-node-for-whole.md)
 - [A change that a full etcd refused stayed in doubt](refused-swap-stayed-in-doubt.md)
@@ -585,16 +593,21 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [ANY and NULLIF said that rows have no equality](rows-had-no-any-or-nullif.md)
 - [A fill or a rollback took gigabytes of memory](runs-were-read-all-at-once.md)
 - [Safeguards of the repository turned themselves off](safeguards-that-turned-themselves-off.md)
+- [Salvage doubled a row that had moved to another partition](salvage-doubled-a-row-in-another-partition.md)
 - [Salvage doubled a row whose key was changed](salvage-doubled-a-row-with-a-new-key.md)
 - [Salvage failed on a key beyond its old type](salvage-failed-on-a-key-beyond-its-old-type.md)
 - [Salvage's statements failed for tables that refer to each other](salvage-failed-on-mutual-keys.md)
 - [Salvage failed while a node of 0.5.0 led](salvage-failed-under-the-last-release.md)
+- [Salvage filled a namesake in another schema](salvage-filled-a-namesake.md)
 - [Salvage ignored a sequence that was set back](salvage-ignored-a-sequence-that-was-set-back.md)
+- [Salvage missed a truncation's cascade from an empty table](salvage-missed-a-cascade-from-an-empty-table.md)
 - [Salvage missed a foreign key that came and went](salvage-missed-a-key-that-came-and-went.md)
 - [Salvage missed the rows of a truncated partition](salvage-missed-a-truncated-partition.md)
 - [Salvage missed a younger foreign key's cascade](salvage-missed-a-younger-foreign-key.md)
+- [Salvage missed a table that was attached since](salvage-missed-an-attached-table.md)
 - [Salvage missed renamed labels inside other types](salvage-missed-labels-inside-other-types.md)
 - [Salvage missed rows that a TRUNCATE took](salvage-missed-truncated-rows.md)
+- [Salvage misses a row that was linked after the moment (open)](salvage-misses-a-row-that-was-linked-later.md)
 - [Salvage put old units back](salvage-put-old-units-back.md)
 - [Salvage overwrote a later link, and left others cleared](salvage-restored-the-wrong-links.md)
 - [Salvage took names for identity](salvage-took-names-for-identity.md)

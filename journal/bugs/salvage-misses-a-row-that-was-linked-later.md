@@ -1,6 +1,4 @@
-# Salvage misses a row that was linked after the moment
-
-**Open.**
+# Salvage misses a row that was linked after the moment (open)
 
 - **Found by** the outside check of the operator's tools.
 - **How it shows.** A row gets another parent after the moment, and that parent is then deleted. The row goes with it, or loses its link. Salvage does not find it, and exits 0.
