@@ -7,10 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from consumers import OPTIONS, read_transaction, replication
-from harness import connect, eventually
+from harness import connect, eventually, running_release
 from known_issues import known_issue, shows_the_bug
 
 from tests.cluster.test_slots import PUBLISHED, create_slot, first_transaction, pay
+from tests.cluster.test_subscription_rollbacks import error_once_enabled, replace_slot_after_a_rollback
 
 
 @known_issue("the protocol has no answer to a confirmation, so a crash may lose one")
@@ -61,3 +62,12 @@ def test_an_owner_publishes_several_busy_tables(lone_node):
             done.set()
     with shows_the_bug():
         assert not refusal
+
+
+@known_issue("0.5.0 does not tell a subscriber on which timeline a slot was made")
+def test_a_slot_that_the_last_release_made_again_stops_its_subscriber(lone_node, new_shard):
+    with running_release("0.5.0"):
+        replace_slot_after_a_rollback(lone_node, new_shard("publisher").up(standbys=0))
+    error = error_once_enabled(lone_node)
+    with shows_the_bug():
+        assert error

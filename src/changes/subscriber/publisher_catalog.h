@@ -38,4 +38,11 @@ void require_publications(PublisherLink& link, const sql::Subscription& subscrip
 // The slot can no longer send commits before this.
 [[nodiscard]] Lsn confirmed_position_of(PublisherLink& link, const std::string& slot);
 
+struct ShardTimelines {
+  std::uint32_t of_slot = 0;  // It was created on this one.
+  std::uint32_t newest = 0;
+};
+// Zeros from a shard of 0.5.0, which does not tell. Needs a link for replication.
+[[nodiscard]] ShardTimelines read_shard_timelines(PublisherLink& link, const std::string& slot);
+
 }  // namespace tideline::changes

@@ -53,6 +53,24 @@ Lsn require_no_gap(const Assignment& assignment, const std::stop_token& stop, Ls
       .with_hint(std::string(kCopyAnew));
 }
 
+// After a loss a shard uses positions again, but serves only slots of later timelines. So a slot from a
+// timeline that was never followed proves nothing. Gives the timeline to store once the stream has begun.
+std::uint32_t require_followed_slot(PublisherLink& link, LocalSession& session, const std::string& slot,
+                                    sql::PublisherPosition& stored) {
+  const ShardTimelines timelines = read_shard_timelines(link, slot);
+  if (stored.timeline == 0 && timelines.of_slot != 0) {
+    stored.timeline = timelines.of_slot;
+    session.begin();
+    session.commit(sql::kStreamEntry, stored);
+  }
+  if (timelines.of_slot <= stored.timeline) return std::max(stored.timeline, timelines.newest);
+  throw SqlError(kPublisherWentBack,
+                 "slot \"{}\" is not the one that was followed: it is of timeline {}, and this shard has "
+                 "followed the publisher only up to timeline {}",
+                 slot, timelines.of_slot, stored.timeline)
+      .with_hint(std::string(kCopyAnew));
+}
+
 [[noreturn]] void copy_and_apply(const Assignment& assignment, const std::stop_token& stop) {
   const sql::Subscription& subscription = assignment.subscription;
   LocalSession session(assignment, stop);
@@ -72,6 +90,9 @@ Lsn require_no_gap(const Assignment& assignment, const std::stop_token& stop, Ls
     if (reached.position >= stored.position) require_same_history(link, reached, present);
   }
   const Lsn confirmed = require_no_gap(assignment, session.ended(), stored.position);
+  // By now that node has the stored position, so it shows any slot that could pass for ours.
+  const std::uint32_t timeline =
+      link.is_tideline() ? require_followed_slot(link, session, subscription.slot, stored) : present.timeline;
   std::map<Lsn, sql::StreamTail> former_tails;
   for (auto& [entry, reached] : progress) {
     if (!link.is_tideline()) set_former_tail_aside(subscription, reached);
@@ -83,7 +104,7 @@ Lsn require_no_gap(const Assignment& assignment, const std::stop_token& stop, Ls
     if (shown.error && shown.error->sqlstate == kConnectionFailure) shown.error.reset();
   });
   copy_new_tables(assignment, session, stored);
-  stored.timeline = present.timeline;
+  stored.timeline = timeline;
   start_stream(link, subscription, stored.position, stored.tail);
   // Only now can nobody else move the slot.
   const Lsn slot_position = require_no_gap(assignment, session.ended(), stored.position);

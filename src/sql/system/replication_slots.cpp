@@ -71,6 +71,15 @@ Value drop_slot(const Call& call) {
   return Value::bytes({});
 }
 
+// That of its creation. By this a subscriber tells its slot from one that was made after a loss.
+Value timeline_of_slot(const Call& call) {
+  Runtime& runtime = call.environment().session();
+  for (const ReplicationSlot& slot : slots_of(runtime).list(runtime)) {
+    if (slot.name == call.text(0)) return Value::integer(static_cast<std::int64_t>(slot.timeline.number));
+  }
+  return {};
+}
+
 Value saved_on_primary(const Call& call) {
   Runtime& runtime = call.environment().session();
   if (runtime.in_recovery()) {
@@ -171,6 +180,7 @@ void add_slot_functions(FunctionTable& table) {
       .named(names);
   add_slot_function(table, "pg_replication_slot_advance", {kName, kLsn}, advance_slot, "end_lsn");
   table.add("pg_drop_replication_slot", {kName}, kVoid, drop_slot).with_effect();
+  table.add("tideline_slot_timeline", {kName}, kInt8, timeline_of_slot).changing();
   for (const std::string_view name :
        {"pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_current_wal_insert_lsn"})
     table.add(name, {}, kLsn, saved_on_primary).changing();
