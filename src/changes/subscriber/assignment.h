@@ -14,13 +14,18 @@ struct Assignment {
   using Update = std::function<void(sql::SubscriptionActivity&)>;
 
   [[nodiscard]] PublisherLink connect(PublisherLink::Kind kind, const std::stop_token& stop) const {
-    return {subscription.conninfo, subscription.name, kind, stop};
+    return {subscription.conninfo, subscription.name, kind, stop, host};
+  }
+  // Another host may let a plain connection in, and answer from an older catalog.
+  [[nodiscard]] Assignment at_host_of(const PublisherLink& link) const {
+    return {engine, subscription, owner, show, link.host()};
   }
 
   sql::Engine& engine;
   sql::Subscription subscription;
   std::string owner;
   std::function<void(const Update&)> show;  // Thread-safe.
+  PublisherLink::Host host;
 };
 
 }  // namespace tideline::changes

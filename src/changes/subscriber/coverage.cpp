@@ -64,17 +64,19 @@ Lsn Coverage::last_copy_from(sql::Oid source) const {
 }
 
 Coverage::Need Coverage::need_of(const incoming::Relation& relation, const sql::Catalog& catalog,
-                                 const sql::Table* table) const {
+                                 const sql::Table* table, Lsn commit) const {
   if (const std::optional<Lsn> copied = copied_at(table)) return {*copied};
-  return need_under_other_name(relation, catalog, table);
+  return need_under_other_name(relation, catalog, table, commit);
 }
 
 // A change bears the name of its time. The table may since have left the publications, or its rows may be
 // published under another name: a new one, its parent's, or those of its partitions.
 Coverage::Need Coverage::need_under_other_name(const incoming::Relation& relation,
-                                               const sql::Catalog& catalog, const sql::Table* table) const {
+                                               const sql::Catalog& catalog, const sql::Table* table,
+                                               Lsn commit) const {
   const TableName sent{relation.schema, relation.name};
   PublisherLink link = assignment_.connect(PublisherLink::Kind::kPlain, session_.ended());
+  require_commit(link, commit);
   // The kin is read on both sides of the list, which no snapshot holds still.
   std::set<sql::Oid> above = read_lineage_of(link, relation.id);
   std::set<sql::Oid> below = read_tree_of(link, relation.id);

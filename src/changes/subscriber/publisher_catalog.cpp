@@ -129,6 +129,15 @@ std::set<std::set<std::string>> read_keys_of_partitions(PublisherLink& link, sql
   return keys;
 }
 
+void require_commit(PublisherLink& link, Lsn commit) {
+  const Lsn reached = sql::must(Lsn::parse(link.query_row(
+      "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_lsn() END",
+      1)[0]));
+  if (reached > commit) return;
+  throw SqlError(kConnectionFailure,
+                 "a second connection has reached a node that is behind the stream, at {}", reached);
+}
+
 sql::PublisherPosition identify_publisher(PublisherLink& link) {
   const std::vector<std::string> row = link.query_row("IDENTIFY_SYSTEM", 3);
   // A standby's timeline may change under its stream. For a shard, see read_shard_timelines().

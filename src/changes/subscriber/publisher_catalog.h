@@ -31,6 +31,9 @@ void require_publications(PublisherLink& link, const sql::Subscription& subscrip
 // The columns of each primary key or identity index that one of the table's partitions has.
 [[nodiscard]] std::set<std::set<std::string>> read_keys_of_partitions(PublisherLink& link, sql::Oid table);
 
+// Before a question about that commit's tables. A balancer may lead each connection to another node.
+void require_commit(PublisherLink& link, Lsn commit);
+
 // The end of its log. Needs a link for replication.
 [[nodiscard]] sql::PublisherPosition identify_publisher(PublisherLink& link);
 // How much of that timeline the publisher's log has. Zero stands for its present one.

@@ -30,9 +30,9 @@ std::string one_line(const char* text) {
   return line;
 }
 
-std::shared_ptr<PGconn> connect(const std::string& conninfo, const std::string& application,
-                                bool replicates) {
-  // The user's text overrides what comes before it, and not what follows.
+std::shared_ptr<PGconn> connect(const std::string& conninfo, const std::string& application, bool replicates,
+                                const PublisherLink::Host& host) {
+  // The user's text overrides what comes before it, and not what follows. An empty value is ignored.
   const std::vector<std::pair<const char*, const char*>> options{
       {"connect_timeout", "10"},
       {"keepalives_idle", "30"},
@@ -40,6 +40,9 @@ std::shared_ptr<PGconn> connect(const std::string& conninfo, const std::string& 
       {"keepalives_count", "3"},
       {"fallback_application_name", application.c_str()},
       {"dbname", conninfo.c_str()},
+      {"host", host.name.c_str()},
+      {"hostaddr", host.address.c_str()},
+      {"port", host.port.c_str()},
       {"replication", replicates ? "database" : "false"},
       {"client_encoding", "UTF8"},
       {nullptr, nullptr}};
@@ -91,10 +94,10 @@ void check_conninfo_syntax(const std::string& conninfo) {
 }
 
 PublisherLink::PublisherLink(const std::string& conninfo, const std::string& application, Kind kind,
-                             std::stop_token stop)
+                             std::stop_token stop, const Host& host)
     : stop_(std::move(stop)), message_(nullptr, PQfreemem) {
   connection_ =
-      abandonable(stop_, [=] { return connect(conninfo, application, kind == Kind::kReplication); });
+      abandonable(stop_, [=] { return connect(conninfo, application, kind == Kind::kReplication, host); });
   if (PQstatus(connection_.get()) != CONNECTION_OK) {
     throw SqlError(kConnectionFailure, "could not connect to the publisher: {}",
                    one_line(PQerrorMessage(connection_.get())));
@@ -110,6 +113,11 @@ PublisherLink::PublisherLink(const std::string& conninfo, const std::string& app
       "SET idle_in_transaction_session_timeout = 0; SET client_min_messages = notice");
   if (major_version() >= 14) query("SET idle_session_timeout = 0");
   if (major_version() >= 17) query("SET transaction_timeout = 0");
+}
+
+PublisherLink::Host PublisherLink::host() const {
+  const std::string port = PQport(connection_.get());  // A list may leave it out.
+  return {PQhost(connection_.get()), PQhostaddr(connection_.get()), port.empty() ? "5432" : port};
 }
 
 int PublisherLink::major_version() const { return PQserverVersion(connection_.get()) / 10000; }

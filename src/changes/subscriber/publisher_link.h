@@ -28,8 +28,18 @@ class PublisherLink {
   enum class Kind : bool { kPlain, kReplication };
   using Rows = std::vector<std::vector<std::string>>;  // A NULL is empty.
 
-  PublisherLink(const std::string& conninfo, const std::string& application, Kind kind, std::stop_token stop);
+  // One of the servers that a connection string names.
+  struct Host {
+    std::string name;
+    std::string address;
+    std::string port;
+  };
 
+  // With an empty `host` it takes the first of them that lets it in.
+  PublisherLink(const std::string& conninfo, const std::string& application, Kind kind, std::stop_token stop,
+                const Host& host = {});
+
+  [[nodiscard]] Host host() const;
   [[nodiscard]] int major_version() const;
   [[nodiscard]] std::string_view parameter(const char* name) const;
   [[nodiscard]] bool is_standby() const { return parameter("in_hot_standby") == "on"; }

@@ -45,10 +45,10 @@ class RowApplier {
     std::map<std::string, std::string> statements;  // Their names, by form.
   };
 
-  Target& target_of(std::uint32_t relation);
-  void resolve(Target& target);
-  [[nodiscard]] std::set<Key> read_leaf_keys(const Target& target);
-  [[nodiscard]] std::set<Key> leaf_keys_in(Target& target, const incoming::RowChange& change);
+  Target& target_of(std::uint32_t relation, Lsn commit);
+  void resolve(Target& target, Lsn commit);
+  [[nodiscard]] std::set<Key> read_leaf_keys(const Target& target, Lsn commit);
+  [[nodiscard]] std::set<Key> leaf_keys_in(Target& target, const incoming::RowChange& change, Lsn commit);
   void forget_statements(Target& target);
   // Sets `form_` and `parameters_`.
   void lay_out(const Target& target, const incoming::RowChange& change, Match match);

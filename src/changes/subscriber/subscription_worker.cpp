@@ -71,13 +71,14 @@ std::uint32_t require_followed_slot(PublisherLink& link, LocalSession& session, 
       .with_hint(std::string(kCopyAnew));
 }
 
-[[noreturn]] void copy_and_apply(const Assignment& assignment, const std::stop_token& stop) {
-  const sql::Subscription& subscription = assignment.subscription;
-  LocalSession session(assignment, stop);
-  assignment.show([&](sql::SubscriptionActivity& shown) { shown.session = session.sql().id(); });
+[[noreturn]] void copy_and_apply(const Assignment& given, const std::stop_token& stop) {
+  const sql::Subscription& subscription = given.subscription;
+  LocalSession session(given, stop);
+  given.show([&](sql::SubscriptionActivity& shown) { shown.session = session.sql().id(); });
   require_own_slot(subscription, *session.runtime().latest_catalog());
 
-  PublisherLink link = assignment.connect(PublisherLink::Kind::kReplication, session.ended());
+  PublisherLink link = given.connect(PublisherLink::Kind::kReplication, session.ended());
+  const Assignment assignment = given.at_host_of(link);
   const sql::PublisherPosition present = identify_publisher(link);
   std::map<sql::Oid, sql::PublisherPosition> progress = session.progress();
   sql::PublisherPosition& stored = progress[sql::kStreamEntry];

@@ -1,0 +1,64 @@
+"""A subscriber's questions about the publisher's tables go to a node that is as far as the stream."""
+
+import pytest
+from harness import eventually
+from psycopg.conninfo import conninfo_to_dict
+from relay import Relay
+
+from tests.cluster.test_subscription_rollbacks import write_unpublished_log
+from tests.cluster.test_subscriptions import catch_up
+
+TABLES = "CREATE TABLE totals (n int); CREATE TABLE payments (id int)"
+PUBLISHED = "CREATE PUBLICATION feed FOR TABLE totals; CREATE USER mover SUPERUSER PASSWORD 'dummy'"
+
+
+@pytest.fixture
+def nodes(lone_node, new_shard):
+    """The second stands for a standby that is cut off, and so hears of no later change."""
+    lone_node.sql(TABLES)
+    both = [new_shard(name).up(standbys=0) for name in ("fresh", "stale")]
+    for shard in both:
+        shard.sql(f"{TABLES}; {PUBLISHED}")
+    return both
+
+
+def address_of(shard):
+    named = conninfo_to_dict(shard.conninfo())
+    return named["host"], int(named["port"])
+
+
+def follow(subscriber, publisher, *addresses):
+    hosts, ports = (",".join(map(str, part)) for part in zip(*addresses, strict=True))
+    conninfo = f"host={hosts} port={ports} user=mover password=dummy dbname=ledger"
+    subscriber.sql(f"CREATE SUBSCRIPTION s CONNECTION '{conninfo}' PUBLICATION feed WITH (disable_on_error)")
+    catch_up(subscriber.conninfo(), publisher.conninfo())
+
+
+def error_at_a_new_table(subscriber, publisher):
+    """None if it applies half of the commit instead."""
+    publisher.sql("ALTER PUBLICATION feed ADD TABLE payments")
+    publisher.sql("INSERT INTO payments VALUES (1); INSERT INTO totals VALUES (1)")
+    stopped = "SELECT last_error FROM pg_subscription, pg_stat_subscription WHERE NOT subenabled"
+    question = f"SELECT NULL FROM totals UNION ALL {stopped}"
+    return eventually("it stops or goes on", lambda: subscriber.sql(question))[0][0]
+
+
+def test_an_earlier_host_is_not_asked(lone_node, nodes):
+    fresh, stale = nodes
+    addresses = address_of(stale), address_of(fresh)
+    while stale.saved() <= fresh.saved() + 2**19:  # So that its position does not give it away.
+        write_unpublished_log(stale, 1024)
+    stale.run("cluster", "stop", "n1")
+    follow(lone_node, fresh, *addresses)
+    stale.run("cluster", "start", "n1")
+    stale.primary()
+    assert error_at_a_new_table(lone_node, fresh)
+
+
+def test_nor_is_a_node_that_lags_behind_the_same_address(lone_node, nodes):
+    fresh, stale = nodes
+    write_unpublished_log(fresh, 1024)
+    with Relay(*address_of(fresh)) as balancer:
+        follow(lone_node, fresh, ("127.0.0.1", balancer.port))
+        balancer.target = address_of(stale)
+        assert error_at_a_new_table(lone_node, fresh)
