@@ -1,12 +1,13 @@
 """A subscriber's questions about the publisher's tables go to a node that is as far as the stream."""
 
 import pytest
-from harness import eventually
+from harness import connect, eventually, sql
+from postgres import running_postgres
 from psycopg.conninfo import conninfo_to_dict
 from relay import Relay
 
 from tests.cluster.test_subscription_rollbacks import write_unpublished_log
-from tests.cluster.test_subscriptions import catch_up
+from tests.cluster.test_subscriptions import await_error, catch_up
 
 TABLES = "CREATE TABLE totals (n int); CREATE TABLE payments (id int)"
 PUBLISHED = "CREATE PUBLICATION feed FOR TABLE totals; CREATE USER mover SUPERUSER PASSWORD 'dummy'"
@@ -62,3 +63,33 @@ def test_nor_is_a_node_that_lags_behind_the_same_address(lone_node, nodes):
         follow(lone_node, fresh, ("127.0.0.1", balancer.port))
         balancer.target = address_of(stale)
         assert error_at_a_new_table(lone_node, fresh)
+
+
+@pytest.mark.parametrize("by", ["the payment", "another transaction"])
+def test_a_table_is_not_skipped_while_postgresql_hides_its_publication(lone_node, folder, by):
+    options = "-c wal_level=logical -c synchronous_standby_names=absent -c synchronous_commit=local"
+    pay = "INSERT INTO payments VALUES (1); INSERT INTO totals VALUES (1)"
+    publish = {
+        "the payment": f"ALTER TABLE ledger ATTACH PARTITION payments DEFAULT; {pay}",
+        "another transaction": "ALTER PUBLICATION feed ADD TABLE payments",
+    }[by]
+    waits = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+    lone_node.sql(TABLES)
+    with running_postgres(folder / "publisher", options) as source:
+        sql(source, f"{TABLES}; {PUBLISHED}; CREATE TABLE ledger (id int) PARTITION BY LIST (id)")
+        sql(source, "ALTER PUBLICATION feed ADD TABLE ledger")
+        lone_node.sql(f"CREATE SUBSCRIPTION s CONNECTION '{source}' PUBLICATION feed")
+        catch_up(lone_node.conninfo(), source)
+        hidden = connect(source, autocommit=True)
+        statements = f"SET synchronous_commit = on; {publish}"
+        hidden.pgconn.send_query(statements.encode())
+        eventually("its commit waits", lambda: sql(source, waits))
+        if by == "another transaction":
+            sql(source, pay)
+        stopped = "SELECT 'stopped' FROM pg_stat_subscription WHERE last_error ~ 'does not show yet'"
+        question = f"SELECT 'applied half' FROM totals UNION ALL {stopped}"
+        assert eventually("it stops or goes on", lambda: lone_node.sql(question)) == [("stopped",)]
+        hidden.cancel()
+        await_error(lone_node, "is new to the subscription")
+        hidden.close()
+    assert lone_node.sql("TABLE totals") == []

@@ -64,19 +64,20 @@ Lsn Coverage::last_copy_from(sql::Oid source) const {
 }
 
 Coverage::Need Coverage::need_of(const incoming::Relation& relation, const sql::Catalog& catalog,
-                                 const sql::Table* table, Lsn commit) const {
+                                 const sql::Table* table, const incoming::Begin& begin) const {
   if (const std::optional<Lsn> copied = copied_at(table)) return {*copied};
-  return need_under_other_name(relation, catalog, table, commit);
+  return need_under_other_name(relation, catalog, table, begin);
 }
 
 // A change bears the name of its time. The table may since have left the publications, or its rows may be
 // published under another name: a new one, its parent's, or those of its partitions.
 Coverage::Need Coverage::need_under_other_name(const incoming::Relation& relation,
                                                const sql::Catalog& catalog, const sql::Table* table,
-                                               Lsn commit) const {
+                                               const incoming::Begin& begin) const {
   const TableName sent{relation.schema, relation.name};
   PublisherLink link = assignment_.connect(PublisherLink::Kind::kPlain, session_.ended());
-  require_commit(link, commit);
+  require_commit(link, begin.commit);
+  const bool may_be_old = may_hide_commits(link, begin.id);
   // The kin is read on both sides of the list, which no snapshot holds still.
   std::set<sql::Oid> above = read_lineage_of(link, relation.id);
   std::set<sql::Oid> below = read_tree_of(link, relation.id);
@@ -110,6 +111,11 @@ Coverage::Need Coverage::need_under_other_name(const incoming::Relation& relatio
     need.from = std::min(need.from, from);
   }
   if (need.from == Lsn::max() && table == nullptr) throw missing_here(sent);
+  if (need.from == Lsn::max() && may_be_old) {
+    throw SqlError(kConnectionFailure, "the publisher does not show yet whether table {} is published",
+                   quoted_name(sent))
+        .with_detail("A transaction there waits for a synchronous standby, or is changing a publication.");
+  }
   return need;
 }
 

@@ -19,7 +19,7 @@ class Coverage {
 
   // `table` has the relation's name here, or is null.
   [[nodiscard]] Need need_of(const incoming::Relation& relation, const sql::Catalog& catalog,
-                             const sql::Table* table, Lsn commit) const;
+                             const sql::Table* table, const incoming::Begin& begin) const;
 
  private:
   // Nothing unless it is in the subscription.
@@ -28,7 +28,7 @@ class Coverage {
   [[nodiscard]] bool has_unknown_sources(const sql::Table& table) const;
   [[nodiscard]] Lsn last_copy_from(sql::Oid source) const;
   [[nodiscard]] Need need_under_other_name(const incoming::Relation& relation, const sql::Catalog& catalog,
-                                           const sql::Table* table, Lsn commit) const;
+                                           const sql::Table* table, const incoming::Begin& begin) const;
 
   LocalSession& session_;
   const Assignment& assignment_;

@@ -50,8 +50,8 @@ class MessageReader {
     switch (const char kind = number<char>()) {
       case 'B': {
         const Lsn commit = position();
-        const Begin begin = Begin::of(commit, number<std::int64_t>());
-        in_.get_raw(sizeof(std::uint32_t));  // Its id.
+        Begin begin = Begin::of(commit, number<std::int64_t>());
+        begin.id = number<std::uint32_t>();
         return begin;
       }
       case 'C':

@@ -19,6 +19,7 @@ struct Begin {
 
   Lsn commit;
   std::int64_t time = 0;  // Never zero, which in a StreamTail stands for no commit.
+  std::uint32_t id = 0;
 };
 struct Commit {
   Lsn end;

@@ -148,14 +148,14 @@ void RowApplier::forget_statements(Target& target) {
   for (const auto& [form, name] : std::exchange(target.statements, {})) session_.sql().close_statement(name);
 }
 
-RowApplier::Target& RowApplier::target_of(std::uint32_t relation, Lsn commit) {
+RowApplier::Target& RowApplier::target_of(std::uint32_t relation) {
   const auto found = targets_.find(relation);
   if (found == targets_.end())
     throw SqlError(sql::sqlstate::kProtocolViolation,
                    "the publisher changed a table that it has not described");
   Target& target = found->second;
   // Under the lock, the name keeps its meaning and the table its owner.
-  for (sql::Runtime& runtime = session_.runtime();; resolve(target, commit)) {
+  for (sql::Runtime& runtime = session_.runtime();; resolve(target)) {
     if (target.table != nullptr)
       sql::must(runtime.transaction.lock_table(target.table->oid, txn::LockMode::kRead));
     if (target.catalog == runtime.latest_catalog()) return target;
@@ -168,11 +168,11 @@ bool RowApplier::Target::needs(Lsn commit) const {
   return true;
 }
 
-void RowApplier::resolve(Target& target, Lsn commit) {
+void RowApplier::resolve(Target& target) {
   forget_statements(target);
   target.catalog = session_.runtime().latest_catalog();
   target.table = session_.find_table(*target.catalog, {target.remote.schema, target.remote.name});
-  target.need = coverage_.need_of(target.remote, *target.catalog, target.table, commit);
+  target.need = coverage_.need_of(target.remote, *target.catalog, target.table, begin_);
   if (target.table == nullptr) return;
   target.key = own_identity(target.remote, *target.table);
   target.is_own_key = !target.key.empty();
@@ -186,13 +186,13 @@ void RowApplier::resolve(Target& target, Lsn commit) {
   }
 }
 
-std::set<RowApplier::Key> RowApplier::read_leaf_keys(const Target& target, Lsn commit) {
+std::set<RowApplier::Key> RowApplier::read_leaf_keys(const Target& target) {
   std::set<std::set<std::string>> named;
   if (const PartitionIdentities::Seen* seen = partitions_.under(target.remote.id)) {
     named = seen->keys;
   } else {
     PublisherLink link = assignment_.connect(PublisherLink::Kind::kPlain, session_.ended());
-    require_commit(link, commit);
+    require_commit(link, begin_.commit);
     named = read_keys_of_partitions(link, target.remote.id);
     // It may have dropped them.
     if (named.empty()) named = keys_of_partitions(*target.catalog, *target.table);
@@ -205,7 +205,7 @@ std::set<RowApplier::Key> RowApplier::read_leaf_keys(const Target& target, Lsn c
 
 // Under a parent's name, the publisher announces the parent's identity but sends the partition's, with NULL
 // for the other columns, or no old row if that key has stayed. Gives each key that the change may have had.
-std::set<RowApplier::Key> RowApplier::leaf_keys_in(Target& target, const RowChange& change, Lsn commit) {
+std::set<RowApplier::Key> RowApplier::leaf_keys_in(Target& target, const RowChange& change) {
   if (target.is_own_key || change.action == RowChange::kInsert) return {};
   const auto is_absent = [&](std::size_t at) {
     return change.identity()[at].kind == Field::kNull || change.identity()[at].kind == Field::kUnchanged;
@@ -213,7 +213,7 @@ std::set<RowApplier::Key> RowApplier::leaf_keys_in(Target& target, const RowChan
   const bool falls_short = change.before.empty() ? target.key.size() == target.remote.columns.size()
                                                  : std::ranges::any_of(target.key, is_absent);
   if (!falls_short && !target.key.empty()) return {};
-  if (!target.leaf_keys) target.leaf_keys = read_leaf_keys(target, commit);
+  if (!target.leaf_keys) target.leaf_keys = read_leaf_keys(target);
   std::set<Key> keys = *target.leaf_keys;
   std::erase_if(keys, [&](const Key& key) { return std::ranges::any_of(key, is_absent); });
   if (change.before.empty()) return keys;
@@ -327,12 +327,12 @@ void RowApplier::anticipate(const RowChange& change) {
 }
 
 void RowApplier::apply(const RowChange& change, Lsn commit) {
-  Target& target = target_of(change.relation, commit);
+  Target& target = target_of(change.relation);
   if (!target.needs(commit)) return;
   if (!fits(change, target.remote))
     throw SqlError(sql::sqlstate::kProtocolViolation,
                    "the publisher sent a row with a wrong number of columns");
-  const std::set<Key> leaf_keys = leaf_keys_in(target, change, commit);
+  const std::set<Key> leaf_keys = leaf_keys_in(target, change);
   session_.as_owner_of(*target.table, [&] {
     if (leaf_keys.empty()) {
       if (!target.spelled.empty() && write(target, change, Match::kIdentical)) return;
@@ -404,7 +404,7 @@ void RowApplier::apply(const incoming::Truncation& truncation, Lsn commit) {
   std::vector<sql::CatalogPtr> catalogs;
   std::set<sql::Oid> owners;
   for (const std::uint32_t relation : truncation.relations) {
-    const Target& target = target_of(relation, commit);
+    const Target& target = target_of(relation);
     if (!target.needs(commit)) continue;
     names.push_back(name_of(target.remote));
     catalogs.push_back(target.catalog);

@@ -13,6 +13,7 @@ class RowApplier {
   RowApplier(LocalSession& session, const Assignment& assignment, Coverage::Progress progress)
       : session_(session), assignment_(assignment), coverage_(session, assignment, std::move(progress)) {}
 
+  void learn(const incoming::Begin& begin) { begin_ = begin; }
   void learn(const incoming::Relation& relation);
   // Of each change, whether it is then applied or not.
   void learn(const incoming::RowChange& change) { partitions_.take_change_of(change.relation); }
@@ -45,10 +46,10 @@ class RowApplier {
     std::map<std::string, std::string> statements;  // Their names, by form.
   };
 
-  Target& target_of(std::uint32_t relation, Lsn commit);
-  void resolve(Target& target, Lsn commit);
-  [[nodiscard]] std::set<Key> read_leaf_keys(const Target& target, Lsn commit);
-  [[nodiscard]] std::set<Key> leaf_keys_in(Target& target, const incoming::RowChange& change, Lsn commit);
+  Target& target_of(std::uint32_t relation);
+  void resolve(Target& target);
+  [[nodiscard]] std::set<Key> read_leaf_keys(const Target& target);
+  [[nodiscard]] std::set<Key> leaf_keys_in(Target& target, const incoming::RowChange& change);
   void forget_statements(Target& target);
   // Sets `form_` and `parameters_`.
   void lay_out(const Target& target, const incoming::RowChange& change, Match match);
@@ -67,6 +68,7 @@ class RowApplier {
   const Coverage coverage_;
   std::unordered_map<std::uint32_t, Target> targets_;
   PartitionIdentities partitions_;
+  incoming::Begin begin_;  // Of the transaction that is being applied.
   std::uint64_t statements_made_ = 0;
   std::string form_;  // All that the text of a change's statement depends on.
   std::vector<sql::BoundParameter> parameters_;

@@ -107,6 +107,7 @@ class StreamReceiver {
     for (auto& [end, tail] : tails_of_copies_) (void)tail.is_repeated(begin);
     require_order(repeats_ || begin.commit >= stored_.position);
     open_commit_ = begin.commit;
+    rows_.learn(begin);
     stored_.tail.start = begin.commit;
     stored_.tail.commit_time = begin.time;
     stored_.former_tails.clear();
