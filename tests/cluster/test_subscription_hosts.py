@@ -93,3 +93,14 @@ def test_a_table_is_not_skipped_while_postgresql_hides_its_publication(lone_node
         await_error(lone_node, "is new to the subscription")
         hidden.close()
     assert lone_node.sql("TABLE totals") == []
+
+
+def test_a_list_of_addresses_may_have_a_gap_for_a_socket(lone_node, folder):
+    lone_node.sql(TABLES)
+    with running_postgres(folder / "publisher", "-c wal_level=logical") as source:
+        sql(source, f"{TABLES}; {PUBLISHED}; INSERT INTO totals VALUES (1)")
+        hosts = f"host={folder}/publisher,localhost hostaddr=,127.0.0.1"
+        lone_node.sql(f"CREATE SUBSCRIPTION s CONNECTION '{source} {hosts}' PUBLICATION feed")
+        question = "SELECT 'copied' FROM totals UNION ALL SELECT last_error FROM pg_stat_subscription"
+        question += " WHERE last_error ~ 'hostaddr'"
+        assert eventually("it copies or stops", lambda: lone_node.sql(question)) == [("copied",)]

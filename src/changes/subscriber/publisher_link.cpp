@@ -116,6 +116,8 @@ PublisherLink::PublisherLink(const std::string& conninfo, const std::string& app
 }
 
 PublisherLink::Host PublisherLink::host() const {
+  // A socket in a folder has no address that could override the user's list of those.
+  if (*PQhostaddr(connection_.get()) == '\0' && !option_of(connection_.get(), "hostaddr").empty()) return {};
   const std::string port = PQport(connection_.get());  // A list may leave it out.
   return {PQhost(connection_.get()), PQhostaddr(connection_.get()), port.empty() ? "5432" : port};
 }
