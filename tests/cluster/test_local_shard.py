@@ -103,8 +103,7 @@ def test_one_node_says_that_it_is_alone(new_shard):
     assert "one node alone" in shard.run("status").stdout
 
 
-def test_the_record_is_rebuilt_after_etcd_loses_its_data(steady_shard):
-    shard = steady_shard
+def test_the_record_is_rebuilt_after_etcd_loses_its_data(shard):
     shard.sql(Payments.TABLE)
     shard.run("switchover", "--to", "n2")
     shard.run("cluster", "stop", "n1")  # Its copy of the record falls behind.

@@ -190,8 +190,7 @@ def test_a_rollback_needs_every_member_stopped_and_all_log_archived(shard):
     eventually("n1 serves", lambda: shard.standbys() == ["n1"])
 
 
-def test_a_forced_failover_does_not_take_a_lost_timeline_for_the_archives_end(steady_shard):
-    shard = steady_shard
+def test_a_forced_failover_does_not_take_a_lost_timeline_for_the_archives_end(shard):
     shard.sql(Payments.TABLE)
     shard.await_replay()
     shard.await_archive()

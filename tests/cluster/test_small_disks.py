@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from harness import STEADY, connect, eventually, require_tool
+from harness import connect, eventually, require_tool
 
 MIB = 1 << 20
 TABLE = "CREATE TABLE hot (id int PRIMARY KEY, note text); INSERT INTO hot SELECT generate_series(1, 1000)"
@@ -54,7 +54,7 @@ def test_the_room_of_a_barred_standby_admits_no_write(mount, folder, new_shard):
 
 def test_a_standby_with_a_full_disk_is_not_given_the_role(mount, folder, new_shard):
     disk = mount(folder / "disk", *in_memory(256))
-    shard = new_shard().up(settings=[f"n2.data_dir={disk}/data", STEADY])
+    shard = new_shard().up(settings=[f"n2.data_dir={disk}/data"])
     shard.sql(TABLE)
     fill(disk, leaving_mib=26)
     shard.run("node", "bar", "n3")  # So that it shows when the primary has heard of that.

@@ -198,20 +198,8 @@ class LocalShard(Shard):
         self.dir = Path(folder)
 
     def up(self, *words, standbys=2, settings=()):
-        """n1 has only a head start in the first election, which a stall of the disk can use up."""
-        is_new = not self.dir.exists() and "--from-repo" not in words
-        may_race = is_new and standbys and STEADY not in settings
-        is_one_folder = not words and not any(re.search("repo=|_dir=|etcd_", each) for each in settings)
         flags = set_flags([*SMALL, *settings])
-        command = ("cluster", "up", "--standbys", standbys, "--port", free_ports(), *flags, *words)
-        self.run(*command)
-        if may_race and is_one_folder and (self.primary(), self.status()["timeline"]) != ("n1", 1):
-            self.run("cluster", "down")
-            shutil.rmtree(self.dir)
-            self.run(*command)
-        elif may_race and not is_one_folder and self.primary() != "n1":
-            self.run("switchover", "--to", "n1")
-            self.run("status", "--wait", "90s")
+        self.run("cluster", "up", "--standbys", standbys, "--port", free_ports(), *flags, *words)
         return self
 
     def await_etcd(self):
