@@ -121,3 +121,20 @@ The verdicts on the arguments about [sequences](bugs/sequences-repeat-beyond-the
 | The two tests of a copy in `test_health.py` and `test_histories.py` | The copy has its own marks | As strict. The other copies of whole shards have standbys, and pass |
 | `Restores::check` of the simulation | A backup of the newest timeline may not outlive its log | Stricter |
 | `test_salvage_doubts_a_key_that_the_mistake_itself_made` and `test_under_a_primary_of_the_last_release_a_written_row_is_doubtful` | Expect a doubt with `--before-commit`, where they expected exit 0 | Not read by anyone but the author. The first had vouched for [an incomplete result](bugs/salvage-missed-a-key-that-came-and-went.md) |
+
+## Tests that a stall could fail
+
+The races are in [their own entry](bugs/tests-that-a-stall-could-fail.md).
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LocalShard.up` | Made a shard anew, or switched over, if it had not begun under n1 | **Was weaker, and is put back.** It was a second try, and hid a needless failover at the start from `test_status_has_the_promised_fields` and from fault tests |
+| `test_a_forced_failover_does_not_take_a_lost_timeline_*`, `test_the_record_is_rebuilt_*`, `test_a_standby_with_a_full_disk_*` | A failover timeout of 30 s, where it was 1 s | **Changed the timing of fault tests, and is put back** |
+| `test_one_old_file_expires_nothing`, `test_the_original_elects_after_a_copy_*` | The same | As strict. Both stop and switch nodes only by command, and neither is about timing. The second still fails for its own bug |
+| `await_state` | Also waits until a starting node has opened its log | As strict. The moment that it skips held [a bug](bugs/recovery-counted-an-unopened-log-as-empty.md), which has its own test. It reads `log` only from a node that answers, which always reports it |
+| `await_etcd` and its callers | Wait until etcd listens | As strict. The command that follows still gets one try |
+| `test_status_and_commits_go_on_while_*`, `test_a_primary_that_is_cut_off_*` | Wait for both synchronous standbys | As strict. The faults and assertions are the same, and always assumed that state |
+| `test_the_shard_goes_on_as_a_refused_rollback_advises`, `test_a_forced_failover_of_a_copy_claims_nothing`, `test_it_mends_damage_before_the_old_mark` | Wait until the node answers | As strict. In the last, the wait uses a little of the two seconds for which the resumed resync sleeps |
+| `follow_and_pause`, `test_a_sound_publisher_whose_slot_is_behind_*` | Wait until a disabled stream has ended | As strict, and a stream that never ends now fails them |
+| The probes of etcd, MinIO, Prometheus and the metrics | Take a cut answer for none | As strict about outcomes. They already took a broken connection so, and their callers handle it |
+| The witness's spoiler for "node went back" | Its read is sent after the last real one | As strict. The judge is the same, and must name the same rule |

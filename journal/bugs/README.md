@@ -694,6 +694,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A test read a standby's position before that had stopped moving](test-read-a-need-too-early.md)
 - [A test took log from before a swap of the repository for log from after it](test-took-older-log-for-newer.md)
 - [Tests of SQL and clients depended on the clock](tests-of-sql-met-failovers.md)
+- [Tests that a stall could fail](tests-that-a-stall-could-fail.md)
 - [A listing's last name passed for the archive's end](the-archives-end-had-one-witness.md)
 - [A node of 0.5.0 misreads two kinds of view that 0.6.0 makes](the-last-release-misreads-two-new-views.md)
 - [The past showed later commits after a crash, with a clock that was behind](the-past-after-a-crash-with-a-clock-behind.md)
