@@ -1,9 +1,11 @@
 """`recover-etcd` takes no repository that is slow or away for empty, nor a log that is not yet open."""
 
 import shutil
+import threading
 
 import pytest
-from harness import STEADY, eventually
+from etcd_gateway import etcd_gateway
+from harness import PATIENCE_S, STEADY, eventually
 from test_last_writes import PAID, PAY
 from test_recovery_after_changes_of_members import remove_and_put_the_primary_back
 from test_recovery_with_lost_disks import await_copy_of_record
@@ -78,3 +80,31 @@ def test_a_recovery_waits_until_its_node_has_opened_its_log(lone_node):
     done = decision(lone_node)
     crash(lone_node, "n1")  # A clean stop would take long.
     assert done.returncode == 0, done.stderr
+
+
+def test_a_recovery_whose_write_got_no_answer_sees_that_it_counted(lone_node):
+    lone_node.sql(TABLE)
+    paid = lone_node.sql(PAY)
+    await_copy_of_record(lone_node, "n1", '"primary":"n1"')
+    lone_node.run("cluster", "stop", "n1")
+    empty_etcd(lone_node)
+    lone_node.await_etcd()
+    recovered, claimed = threading.Event(), threading.Event()
+
+    def passes(answer):
+        if b'"succeeded":true' not in answer:
+            return True
+        if recovered.is_set():
+            claimed.set()
+            return True
+        recovered.set()
+        claimed.wait(PATIENCE_S)
+        return False
+
+    with etcd_gateway(lone_node, passes) as gateway:
+        settings = ("--set", f"etcd_endpoints={gateway}", "--set", "etcd_peers=")
+        lone_node.run("cluster", "start", "n1", *settings, check=False)
+        eventually("it misses the record", lambda: "recover-etcd" in lone_node.reason("n1"))
+        lone_node.run("recover-etcd")
+        assert recovered.is_set()
+        assert lone_node.sql(PAID, node=lone_node.primary()) == paid

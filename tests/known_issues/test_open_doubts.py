@@ -1,16 +1,11 @@
 """States of a sound shard that look like an etcd gone back in time, so that writes wait."""
 
-import contextlib
-import http.client
-import http.server
 import shutil
 import signal
-import ssl
-import threading
-import tomllib
 
 import harness
 import pytest
+from etcd_gateway import etcd_gateway
 from harness import Payments, eventually
 from known_issues import known_issue, shows_the_bug
 from unarchived_writes import crash
@@ -121,46 +116,11 @@ def test_a_shard_restarts_after_a_loss_was_accepted_on_an_old_record(new_shard):
         assert leader
 
 
-@contextlib.contextmanager
-def gateway_without_metrics(shard):
-    """Gives the address of a proxy that passes only calls of etcd's API."""
-    settings = tomllib.loads((shard.dir / "shard.toml").read_text())
-    authority, certificate, key = (
-        shard.dir / settings[f"etcd_{kind}_file"] for kind in ("ca", "cert", "key")
-    )
-    outward, inward = ssl.create_default_context(cafile=authority), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    for context in (outward, inward):
-        context.load_cert_chain(certificate, key)
-    endpoint = "".join(settings["etcd_endpoints"]).removeprefix("https://")
-
-    class Gateway(http.server.BaseHTTPRequestHandler):
-        def do_POST(self):
-            with contextlib.closing(http.client.HTTPSConnection(endpoint, context=outward)) as etcd:
-                etcd.request("POST", self.path, self.rfile.read(int(self.headers["Content-Length"])))
-                answer = etcd.getresponse()
-                self.send_response(answer.status)
-                body = answer.read()
-            self.send_header("Content-Length", str(len(body)))
-            self.end_headers()
-            self.wfile.write(body)
-
-        def log_message(self, *_):
-            pass
-
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Gateway) as server:
-        server.socket = inward.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        try:
-            yield f"https://127.0.0.1:{server.server_port}"
-        finally:
-            server.shutdown()
-
-
 @known_issue("without etcd's metrics, a failover waits for the repository")
 def test_a_failover_needs_neither_etcds_metrics_nor_the_repository(shard):
     shard.run("pause")
     shard.await_archive()
-    with gateway_without_metrics(shard) as gateway:
+    with etcd_gateway(shard) as gateway:
         for name in ("n2", "n3"):
             shard.run("cluster", "stop", name)
             shard.run("cluster", "start", name, "--set", f"etcd_endpoints={gateway}", "--set", "etcd_peers=")

@@ -94,6 +94,17 @@ Result<std::int64_t> revision_to_replace(Links& links, const ShardRecord& known,
   return present->revision;
 }
 
+// A try whose answer was lost may have counted, and the nodes then elect at once.
+Result<ShardRecord> store(Links& links, const ShardRecord& record, const std::stop_token& stop) {
+  Result<ShardRecord> swapped = links.records.swap(record, stop);
+  if (swapped) return swapped;
+  Result<ShardRecord> present = links.records.refresh(stop);
+  const bool follows =
+      present && present->generation > record.generation && present->members == record.members &&
+      (present->claimed == record.claimed || present->claimed.number > record.claimed.number);
+  return follows ? present : swapped;
+}
+
 void leave_out(ShardRecord& record, const Names& names) {
   std::erase_if(record.members,
                 [&](const Member& member) { return std::ranges::count(names, member.name) > 0; });
@@ -223,7 +234,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   leave_out(record, gone);
   report_warning("etcd.recovered", "writing the shard record anew; {} has the best log, up to {}", best.name,
                  best.end);
-  return links.records.swap(record, standing.stopping());
+  return store(links, record, standing.stopping());
 }
 
 }  // namespace tideline
