@@ -8,6 +8,7 @@
 
 **Fix.** A slot's record already has the timeline of its creation, and `tideline_slot_timeline` now gives it. The subscriber stores the newest timeline that it has streamed on, in the field that it has for PostgreSQL's. It disables itself at a slot of a later one.
 It asks over the stream's own connection, after that node has shown the stored position. A second connection [might reach a node that lags](a-lagging-standby-hid-a-moved-slot.md).
+Its check found that a subscription which had never started took any slot for its own. So the timeline is now stored with the first position, unless the standby that was asked does not show the new slot yet.
 
 **Not chosen,** by reading:
 

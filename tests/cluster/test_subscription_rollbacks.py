@@ -1,5 +1,6 @@
 """A shard that publishes uses positions again after a rollback, but not after a failover."""
 
+import pytest
 from harness import Payments, eventually
 
 from tests.cluster.test_subscriptions import PAID, catch_up, subscribe
@@ -33,6 +34,10 @@ def replace_slot_after_a_rollback(subscriber, publisher):
     publisher.sql(PAY.format(1))
     write_unpublished_log(publisher, 1024)
     pause(subscriber, publisher)
+    roll_back_and_replace_slot(publisher)
+
+
+def roll_back_and_replace_slot(publisher):
     followed = publisher.saved()
     publisher.run("rollback", "--to-name", "good", "--yes")
     publisher.primary()
@@ -57,6 +62,22 @@ def test_a_slot_that_was_made_again_after_a_rollback_stops_it(lone_node, new_sha
     replace_slot_after_a_rollback(lone_node, publisher)
     assert "is not the one that was followed" in (error_once_enabled(lone_node) or "")
     assert lone_node.sql(PAID) == [(1, 1)]
+
+
+@pytest.mark.parametrize("makes_slot", [True, False])
+def test_so_it_does_before_the_first_start(lone_node, new_shard, makes_slot):
+    publisher = new_shard("publisher").up(standbys=0)
+    publisher.sql(f"{Payments.TABLE}; CREATE PUBLICATION feed FOR ALL TABLES")
+    publisher.run("backup", "create")
+    publisher.run("restore-point", "good")
+    write_unpublished_log(publisher, 1024)
+    if not makes_slot:
+        publisher.sql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+    lone_node.sql(Payments.TABLE)
+    lone_node.sql(f"""CREATE SUBSCRIPTION s CONNECTION '{publisher.conninfo()}' PUBLICATION feed
+        WITH (enabled = false, copy_data = false, create_slot = {makes_slot})""")
+    roll_back_and_replace_slot(publisher)
+    assert "is not the one that was followed" in (error_once_enabled(lone_node) or "")
 
 
 def test_a_later_timeline_and_a_slot_of_it_do_not(lone_node, new_shard):

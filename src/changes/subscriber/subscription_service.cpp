@@ -31,6 +31,15 @@ void visit_publisher(sql::Runtime& session, const sql::Subscription& subscriptio
   if (failure) std::rethrow_exception(failure);
 }
 
+// Zero if a shard does not tell. A standby may still show no slot of that name, or an older one.
+std::uint32_t timeline_of_new_slot(PublisherLink& link, const std::string& slot) try {
+  const ShardTimelines timelines = read_shard_timelines(link, slot);
+  return timelines.of_slot == timelines.newest ? timelines.of_slot : 0;
+} catch (const sql::SqlError& error) {
+  if (error.state != sql::sqlstate::kUndefinedObject) throw;
+  return 0;
+}
+
 }  // namespace
 
 std::vector<sql::Subscriber::TableName> SubscriptionService::published_tables(
@@ -51,6 +60,8 @@ sql::PublisherPosition SubscriptionService::create_slot(sql::Runtime& session,
         fmt::format("CREATE_REPLICATION_SLOT \"{}\" LOGICAL pgoutput {}", subscription.slot,
                     subscription.failover ? "(SNAPSHOT 'nothing', FAILOVER)" : "NOEXPORT_SNAPSHOT");
     start.position = sql::must(Lsn::parse(link.query_row(command, 2)[1]));
+    // By the first start, the slot may be another.
+    if (link.is_tideline()) start.timeline = timeline_of_new_slot(link, subscription.slot);
   });
   return start;
 }
@@ -61,6 +72,7 @@ sql::PublisherPosition SubscriptionService::locate_slot(sql::Runtime& session,
   visit_publisher(session, subscription, [&](PublisherLink& link) {
     start = identify_publisher(link);
     start.position = confirmed_position_of(link, subscription.slot);
+    if (link.is_tideline()) start.timeline = read_shard_timelines(link, subscription.slot).of_slot;
   });
   return start;
 }
