@@ -9,6 +9,8 @@
 
 **Fix.** One call, `RepoChoice::open_current()`, does both. `backup list` and the reports still show whatever is there. A rollback to a restored folder takes its target from that folder, and already refuses an archive that ends early.
 
+The refusal first advised `--repo`, which `rollback` and `salvage` do not take. It now names `backup init` first.
+
 **Test.** `test_no_target_is_sought_in_an_old_copy`, which failed without the fix.
 
 **Cost.** Each of these commands asks the nodes once more.

@@ -332,8 +332,8 @@ Result<std::shared_ptr<repo::Repository>> RepoChoice::open_current(Urgency urgen
   return fail(
       ErrorCode::kConflict,
       "{} is an old copy of the repository, and lacks what the shard has stored since. Check the mount "
-      "or the address. To use it all the same, name it with --repo; if the original is lost, see `tideline "
-      "backup init`",
+      "or the address; if the original is lost, see `tideline backup init`. A command that takes --repo "
+      "uses the copy all the same if you name it there",
       repository->url());
 }
 
