@@ -12,7 +12,9 @@ std::uint64_t count_in_status(const Json& status, const Config& place, bool is_s
     if (counts.contains(key)) return counts.at(key);
   }
   const Json first = status.value("last_repo", Json());
-  if (first.is_null() || !counts.contains(first.at("url").get<std::string>())) return 0;
+  if (first.is_null()) return 0;
+  if (first.at("url") == LastPlace::kUnnoted && counts.size() == 1 && !is_second) return counts.front();
+  if (!counts.contains(first.at("url").get<std::string>())) return 0;
   for (const auto& [url, count] : counts.items()) {
     if ((first.at("url") != url) == is_second) return count;
   }

@@ -83,6 +83,16 @@ def test_no_target_is_sought_in_an_old_copy(new_shard, folder):
     assert shard.sql("SELECT id FROM payments") == [(1,)]
 
 
+def test_a_node_that_has_yet_to_note_its_repository_knows_an_old_copy(lone_node, folder):
+    copy_of_stopped(lone_node, lone_node.dir / "repo", folder / "old")
+    await_stored_counts(lone_node)
+    lone_node.await_archive()
+    lone_node.run("cluster", "stop", "n1")
+    (lone_node.dir / "n1/repository-place").unlink(missing_ok=True)  # As 0.5.0 leaves it.
+    lone_node.run("cluster", "start", "n1")
+    assert "old copy" in lone_node.refusal("log", "--set", f"repo={folder / 'old'}")
+
+
 def test_commands_do_not_vouch_for_a_place_that_the_nodes_have_left(new_shard, folder):
     shard = with_second(new_shard, folder)
     await_stored_counts(shard)
