@@ -138,3 +138,10 @@ The races are in [their own entry](bugs/tests-that-a-stall-could-fail.md).
 | `follow_and_pause`, `test_a_sound_publisher_whose_slot_is_behind_*` | Wait until a disabled stream has ended | As strict, and a stream that never ends now fails them |
 | The probes of etcd, MinIO, Prometheus and the metrics | Take a cut answer for none | As strict about outcomes. They already took a broken connection so, and their callers handle it |
 | The witness's spoiler for "node went back" | Its read is sent after the last real one | As strict. The judge is the same, and must name the same rule |
+
+## The last fixes
+
+| Test | Change | Verdict |
+|---|---|---|
+| The two `[away]` cases of `test_older_etcd.py` | Pass `--without-repository`, since `recover-etcd` now refuses there | As strict. The flag skips a repository that is away anyway, and the checks of payments are the same |
+| The expected failures of `recover-etcd`, of three forms of SQL and of a leak | Gone, with their bugs | Their successors are at least as strict. The leak's tests the function, and no longer `DO` |

@@ -55,6 +55,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [`WHEN OTHERS` caught the engine's own refusal](a-handler-caught-the-engines-refusal.md)
 - [A first copy that began again fired a younger trigger](a-healing-copy-fired-a-younger-trigger.md)
 - [A helper of a backup sometimes got no share](a-helper-without-a-share.md)
+- [A commit that PostgreSQL still hid made a table look unpublished](a-hidden-commit-made-a-table-look-unpublished.md)
 - [A huge commit's triggers stopped a subscription](a-huge-commits-triggers-stopped-a-subscription.md)
 - [A joined update outgrew memory](a-joined-update-outgrew-memory.md)
 - [A kept backup of an abandoned history still failed verification](a-kept-backup-still-failed-verification.md)
@@ -89,6 +90,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [At `REPEATABLE READ`, a qualified name gives `40001` for a newer namesake](a-qualified-name-meets-a-newer-namesake.md)
 - [The history window loses the quiet time before a change of primary (open)](a-quiet-spell-is-lost-at-a-change-of-primary.md)
 - [After recover-etcd, the election waited for a repository that was declared lost](a-recovered-etcd-waited-for-a-lost-second.md)
+- [A recovery of etcd that had counted reported a conflict](a-recovery-that-counted-reported-a-conflict.md)
 - [A refusal hid the cast `timestamptz(x)`](a-refusal-hid-a-cast.md)
 - [A refused certificate still cut etcd off](a-refused-certificate-cut-etcd-off.md)
 - [A refused `restore --reuse` grows the folder that it "left as it is"](a-refused-restore-grows-its-folder.md)
@@ -121,9 +123,11 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A set-returning call that PostgreSQL folds away adds rows](a-set-that-postgresql-folds-away-adds-rows.md)
 - [A setting for each row outgrew memory](a-setting-for-each-row-outgrew-memory.md)
 - [A single node's disk takes its last writes with it](a-single-nodes-disk-takes-its-last-writes.md)
+- [A slot that was made again passed for the old one](a-slot-made-again-passed-for-the-old.md)
 - [A slow clock hid the times that a rollback gave up](a-slow-clock-shortened-what-a-rollback-gave-up.md)
 - [A slow repository hid that a single node had grown](a-slow-repository-hid-a-shards-growth.md)
 - [A stale check of a deferred key superseded a later write's](a-stale-check-superseded-a-later-one.md)
+- [A stale host hid a published table from a subscriber](a-stale-host-hid-a-published-table.md)
 - [A stall hid part of a step of the clock](a-stall-hid-part-of-a-step-of-the-clock.md)
 - [A stall of the watcher passed for the silence of the watched](a-stall-passed-for-silence.md)
 - [A stalled archive hid a consumer's confirmations](a-stalled-archive-hid-confirmations.md)
@@ -498,6 +502,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A simple Query committed a pipeline that awaited its Sync](query-committed-a-pipeline.md)
 - [A query that set tideline.as_of read the present](query-that-set-as-of-read-the-present.md)
 - [Five tests raced with their own set-up](races-in-set-up.md)
+- [A few rare forms end otherwise than in PostgreSQL (open)](rare-forms-end-otherwise.md)
 - [A role that may write nothing lost its temporary tables](readers-lost-temporary-tables.md)
 - [Inside BEGIN, a row count left before its proof](receipts-left-before-their-proof.md)
 - [A record's fields lost their scale, length and domain](record-fields-lost-their-scale.md)

@@ -15,6 +15,6 @@ The refusal first advised `--repo`, which `rollback` and `salvage` do not take. 
 
 **A gap in that fix.** That test then failed once in about 350 runs. Its node had stopped before it noted where its repository is, and for half a second after its next start it could not say which count was that repository's.
 A stall was the first guess, but the node's log showed none. A node with one repository now needs no note for that: see `test_a_node_that_has_yet_to_note_its_repository_knows_an_old_copy`.
-With two repositories that half second is left, at the first start after an upgrade, and only if no other node answers. So is a command that no node answers at all.
+With two repositories that half second is left, at the first start after an upgrade, and only if no other node answers. So is a command that no node answers at all: `test_log_knows_a_place_that_a_stopped_shard_has_left` is expected to fail.
 
 **Cost.** Each of these commands asks the nodes once more.

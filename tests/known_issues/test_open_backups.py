@@ -9,6 +9,8 @@ from harness import Payments, eventually, tideline
 from known_issues import known_issue, shows_the_bug
 
 from tests.cluster.test_moved_shard import put_in_place
+from tests.cluster.test_one_repository_behind import await_stored_counts
+from tests.cluster.test_repository_reports import copy_of_stopped
 
 
 @known_issue("0.5.0 says that it has released a backup that 0.6.0 keeps, but that stays kept")
@@ -113,3 +115,13 @@ def test_an_interrupted_expiry_of_an_old_release_leaves_nothing_broken(new_shard
     verify = tideline("backup", "verify", "--repo", shard.dir / "repo", "--work-dir", folder, check=False)
     with shows_the_bug():
         assert "has a gap" not in verify.stderr
+
+
+@known_issue("a command that no node answers takes a place that the shard has left for its repository")
+def test_log_knows_a_place_that_a_stopped_shard_has_left(lone_node, folder):
+    copy_of_stopped(lone_node, lone_node.dir / "repo", folder / "old")
+    await_stored_counts(lone_node)
+    lone_node.down()
+    done = lone_node.run("log", "--set", f"repo={folder / 'old'}", check=False)
+    with shows_the_bug():
+        assert "old copy" in done.stderr

@@ -1,5 +1,6 @@
 """Open differences from PostgreSQL in listings, and in the count of effects and of rows."""
 
+import psycopg
 import pytest
 from harness import connect, sql
 from known_issues import known_issue, shows_the_bug
@@ -57,3 +58,25 @@ def test_a_set_that_cannot_change_the_result_adds_no_rows(lone_node, postgres, q
     assert ours in (1, 3)
     with shows_the_bug():
         assert ours == 1
+
+
+@known_issue("a few rare forms are accepted, or refused, otherwise than in PostgreSQL")
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT generate_series(1, 3) > 1 AND true",
+        'SELECT "numeric"(1)',
+        "CREATE TABLE t (n int); CREATE INDEX ON t (n(t))",
+    ],
+)
+def test_a_rare_form_ends_as_in_postgresql_or_as_unsupported(lone_node, postgres, statement):
+    def outcome(conninfo):
+        try:
+            sql(conninfo, statement)
+        except psycopg.Error as error:
+            return error.sqlstate
+        return "00000"
+
+    theirs, ours = outcome(postgres), outcome(lone_node.conninfo())
+    with shows_the_bug():
+        assert ours in (theirs, "0A000")
