@@ -65,7 +65,7 @@ def test_a_set_that_cannot_change_the_result_adds_no_rows(lone_node, postgres, q
     "statement",
     [
         "SELECT generate_series(1, 3) > 1 AND true",
-        'SELECT "numeric"(1)',
+        'CREATE FUNCTION "numeric"(text, text) RETURNS int LANGUAGE sql AS $$SELECT 5$$; SELECT "numeric"(1)',
         "CREATE TABLE t (n int); CREATE INDEX ON t (n(t))",
     ],
 )
