@@ -10,6 +10,10 @@
 
 **Not chosen.** Waiting before every such question. The subscriber may itself be the synchronous standby, and would then wait for itself over changes that it can apply.
 
-**Cost.** An open `ALTER PUBLICATION` holds up the backlog of a table that is no longer published.
+**A gap in that fix.** Its check moved a partition's parent into a published schema, and the partition's row was still skipped. An exclusive lock on a parent now counts too. `test_nor_while_it_hides_a_move_of_its_parent_into_a_published_schema` failed without that.
+
+**Open, and caused by the fix.** A subscriber that is the synchronous standby does wait for itself, over a table that was unpublished after the write. Its error shows, and a cancel of the writer ends it, so the old bug was worse. `test_a_synchronous_subscriber_passes_a_table_that_is_no_longer_published` is expected to fail.
+
+**Cost.** An open `ALTER PUBLICATION`, or an open change of a parent, holds up the backlog of a table that is no longer published.
 
 **Test.** `test_a_table_is_not_skipped_while_postgresql_hides_its_publication`.

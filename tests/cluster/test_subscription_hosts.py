@@ -95,6 +95,32 @@ def test_a_table_is_not_skipped_while_postgresql_hides_its_publication(lone_node
     assert lone_node.sql("TABLE totals") == []
 
 
+def test_nor_while_it_hides_a_move_of_its_parent_into_a_published_schema(lone_node, folder):
+    options = "-c wal_level=logical -c synchronous_standby_names=absent -c synchronous_commit=local"
+    tables = """CREATE SCHEMA fed; CREATE TABLE fed.totals (n int);
+        CREATE TABLE ledger (id int) PARTITION BY LIST (id);
+        CREATE TABLE payments PARTITION OF ledger DEFAULT"""
+    lone_node.sql(tables)
+    with running_postgres(folder / "publisher", options) as source:
+        sql(source, f"{tables}; CREATE PUBLICATION feed FOR TABLES IN SCHEMA fed")
+        lone_node.sql(f"CREATE SUBSCRIPTION s CONNECTION '{source}' PUBLICATION feed")
+        catch_up(lone_node.conninfo(), source)
+        payer, hidden = connect(source, autocommit=True), connect(source, autocommit=True)
+        # After this, its inserts need no lock on the parent.
+        payer.execute("BEGIN; INSERT INTO payments VALUES (0); ROLLBACK")
+        hidden.pgconn.send_query(b"SET synchronous_commit = on; ALTER TABLE ledger SET SCHEMA fed")
+        waits = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+        eventually("its commit waits", lambda: sql(source, waits))
+        payer.execute("INSERT INTO payments VALUES (1); INSERT INTO fed.totals VALUES (1)")
+        stopped = "SELECT 'stopped' FROM pg_stat_subscription WHERE last_error ~ 'does not show yet'"
+        question = f"SELECT 'applied half' FROM fed.totals UNION ALL {stopped}"
+        outcome = eventually("it stops or goes on", lambda: lone_node.sql(question))
+        hidden.cancel()
+        for session in (payer, hidden):
+            session.close()
+    assert outcome == [("stopped",)]
+
+
 def test_a_list_of_addresses_may_have_a_gap_for_a_socket(lone_node, folder):
     lone_node.sql(TABLES)
     with running_postgres(folder / "publisher", "-c wal_level=logical") as source:

@@ -7,11 +7,20 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from consumers import OPTIONS, read_transaction, replication
-from harness import connect, eventually, running_release
+from harness import connect, eventually, running_release, sql
 from known_issues import known_issue, shows_the_bug
+from postgres import running_postgres
 
 from tests.cluster.test_slots import PUBLISHED, create_slot, first_transaction, pay
-from tests.cluster.test_subscription_rollbacks import error_once_enabled, replace_slot_after_a_rollback
+from tests.cluster.test_subscription_rollbacks import (
+    error_once_enabled,
+    follow,
+    pause,
+    replace_slot_after_a_rollback,
+    roll_back_and_replace_slot,
+    write_unpublished_log,
+)
+from tests.cluster.test_subscriptions import await_error, catch_up
 
 
 @known_issue("the protocol has no answer to a confirmation, so a crash may lose one")
@@ -71,3 +80,46 @@ def test_a_slot_that_the_last_release_made_again_stops_its_subscriber(lone_node,
     error = error_once_enabled(lone_node)
     with shows_the_bug():
         assert error
+
+
+@known_issue("a subscription that has not streamed since 0.5.0 knows no timeline")
+def test_a_slot_that_was_made_again_stops_one_that_was_disabled_before_the_upgrade(new_shard):
+    with running_release("0.5.0"):
+        subscriber, publisher = (new_shard(name).up(standbys=0) for name in ("subscriber", "publisher"))
+        follow(subscriber, publisher)
+        publisher.run("backup", "create")
+        publisher.run("restore-point", "good")
+        write_unpublished_log(publisher, 1024)
+        pause(subscriber, publisher)
+    for shard in (subscriber, publisher):
+        shard.run("cluster", "stop", "n1")
+        shard.run("cluster", "start", "n1")
+        shard.primary()
+    roll_back_and_replace_slot(publisher)
+    error = error_once_enabled(subscriber)
+    with shows_the_bug():
+        assert error
+
+
+@known_issue("a subscriber that is PostgreSQL's synchronous standby waits for a commit that waits for it")
+def test_a_synchronous_subscriber_passes_a_table_that_is_no_longer_published(lone_node, folder):
+    tables = "CREATE TABLE totals (n int); CREATE TABLE mistake (n int)"
+    options = "-c wal_level=logical -c synchronous_standby_names=s -c synchronous_commit=local"
+    lone_node.sql(tables)
+    with running_postgres(folder / "publisher", options) as source:
+        sql(source, f"{tables}; CREATE PUBLICATION feed FOR TABLE totals")
+        lone_node.sql(f"CREATE SUBSCRIPTION s CONNECTION '{source}' PUBLICATION feed")
+        catch_up(lone_node.conninfo(), source)
+        sql(source, "ALTER PUBLICATION feed ADD TABLE mistake")
+        writer = connect(source, autocommit=True)
+        writes = b"INSERT INTO mistake VALUES (1); INSERT INTO totals VALUES (1)"
+        writer.pgconn.send_query(b"SET synchronous_commit = on; " + writes)
+        await_error(lone_node, "is new to the subscription")
+        sql(source, "ALTER PUBLICATION feed DROP TABLE mistake")
+        waits = "SELECT 'waits' FROM pg_stat_subscription WHERE last_error ~ 'does not show yet'"
+        question = f"SELECT 'applied' FROM totals UNION ALL {waits}"
+        outcome = eventually("a decision", lambda: lone_node.sql(question))
+        writer.cancel()
+        writer.close()
+    with shows_the_bug():
+        assert outcome == [("applied",)]

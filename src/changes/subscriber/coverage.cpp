@@ -77,7 +77,7 @@ Coverage::Need Coverage::need_under_other_name(const incoming::Relation& relatio
   const TableName sent{relation.schema, relation.name};
   PublisherLink link = assignment_.connect(PublisherLink::Kind::kPlain, session_.ended());
   require_commit(link, begin.commit);
-  const bool may_be_old = may_hide_commits(link, begin.id);
+  const bool may_be_old = may_hide_commits(link, begin.id, relation.id);
   // The kin is read on both sides of the list, which no snapshot holds still.
   std::set<sql::Oid> above = read_lineage_of(link, relation.id);
   std::set<sql::Oid> below = read_tree_of(link, relation.id);
@@ -114,7 +114,9 @@ Coverage::Need Coverage::need_under_other_name(const incoming::Relation& relatio
   if (need.from == Lsn::max() && may_be_old) {
     throw SqlError(kConnectionFailure, "the publisher does not show yet whether table {} is published",
                    quoted_name(sent))
-        .with_detail("A transaction there waits for a synchronous standby, or is changing a publication.");
+        .with_detail(
+            "A transaction there waits for a synchronous standby, or is changing a publication or a parent "
+            "of the table.");
   }
   return need;
 }

@@ -138,13 +138,15 @@ void require_commit(PublisherLink& link, Lsn commit) {
                  "a second connection has reached a node that is behind the stream, at {}", reached);
 }
 
-bool may_hide_commits(PublisherLink& link, std::uint32_t transaction) {
+bool may_hide_commits(PublisherLink& link, std::uint32_t transaction, sql::Oid table) {
+  if (link.is_tideline()) return false;
   // A transaction's locks go once it is visible.
   const std::string locks = fmt::format(
       "SELECT 1 FROM pg_locks WHERE granted AND (transactionid = '{}' AND mode = 'ExclusiveLock'"
-      " OR classid = 'pg_publication'::regclass AND locktype = 'object' AND mode = 'AccessExclusiveLock')",
-      transaction);
-  return !link.is_tideline() && !link.query(locks).empty();
+      " OR classid = 'pg_publication'::regclass AND locktype = 'object' AND mode = 'AccessExclusiveLock'"
+      " OR relation IN ({}) AND relation <> {} AND mode = 'AccessExclusiveLock')",
+      transaction, fmt::join(read_lineage_of(link, table), ", "), table);
+  return !link.query(locks).empty();
 }
 
 sql::PublisherPosition identify_publisher(PublisherLink& link) {

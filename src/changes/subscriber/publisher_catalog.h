@@ -34,8 +34,8 @@ void require_publications(PublisherLink& link, const sql::Subscription& subscrip
 // Before a question about that commit's tables. A balancer may lead each connection to another node.
 void require_commit(PublisherLink& link, Lsn commit);
 // PostgreSQL streams a commit before a synchronous standby has answered, but shows it only afterwards.
-// Whether that may hold for this transaction, or for a change of a publication.
-[[nodiscard]] bool may_hide_commits(PublisherLink& link, std::uint32_t transaction);
+// Whether that may hold for this transaction, or for a change of a publication or of the table's parents.
+[[nodiscard]] bool may_hide_commits(PublisherLink& link, std::uint32_t transaction, sql::Oid table);
 
 // The end of its log. Needs a link for replication.
 [[nodiscard]] sql::PublisherPosition identify_publisher(PublisherLink& link);
