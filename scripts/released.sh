@@ -34,3 +34,4 @@ build_release() {
 build_release 0.2.1 6eb3df99e4ea26542210a949f76d814792723860
 build_release 0.4.0 abed9a619a708c88d267c4f8beb7359a42dc0a98
 build_release 0.5.0 e55da5e9597f24accc809ab8f04e32d8a16131fa
+build_release 0.6.0 597764ff70dda1b43ff66dd12e4562fc5e354325
