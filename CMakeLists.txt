@@ -20,3 +20,8 @@ endforeach()
 add_subdirectory(tests/simulation)
 add_subdirectory(tests/torture)
 add_subdirectory(bench/generator)
+
+option(TIDELINE_LINT "Also build the plugin of clang-tidy, as scripts/tidy.py does")
+if(TIDELINE_LINT)
+  add_subdirectory(scripts/lint_plugin)
+endif()

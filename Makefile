@@ -30,7 +30,7 @@ build/build.ninja:
 
 # All that the tests run.
 programs: build/build.ninja
-	@scripts/install.sh build run test package
+	@scripts/install.sh build run test package lint
 	@scripts/tools.sh postgres minio
 	@scripts/node_pg.sh
 	@scripts/released.sh
@@ -80,7 +80,6 @@ plain-package: build
 lint:
 	@scripts/install.sh build lint
 	@TIDELINE_REQUIRE_TOOLS=1 scripts/tools.sh ruff mypy
-	cmake -G Ninja -B build
 	scripts/lint.sh $(ARGS)
 
 sanitize: sanitize-address sanitize-thread
@@ -96,4 +95,4 @@ sanitize-address sanitize-thread:
 	ASAN_OPTIONS=intercept_memmem=0:print_legend=0 UBSAN_OPTIONS=print_stacktrace=1 TSAN_OPTIONS=halt_on_error=1:intercept_memmem=0 $(CTEST) build-$@
 
 clean:
-	rm -rf build build-package build-sanitize-* tideline_*.deb
+	rm -rf build build-lint build-package build-sanitize-* tideline_*.deb

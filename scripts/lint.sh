@@ -20,11 +20,7 @@ check() {
     shell) on_files '*.sh' .ci/run 'packaging/post*' 'packaging/pre*' -- shellcheck ;;
     ruff) ruff check . ;;
     mypy) on_files '*.py' ':!tests/' -- mypy ;;
-    tidy)
-      # The largest first, so that none of them is left to run alone at the end.
-      on_files '*.cpp' -- ls -S | xargs -n 1 -P "${JOBS:-1}" clang-tidy-19 -p build --quiet 2>&1 |
-        sed -u '/warnings\? generated/d'
-      ;;
+    tidy) on_files '*.cpp' -- /usr/bin/python3 scripts/tidy.py ;;
     *) echo "There is no check named $1" >&2 && false ;;
   esac
 }
