@@ -1,3 +1,4 @@
+import functools
 import os
 import shutil
 import subprocess
@@ -9,6 +10,7 @@ import pytest
 from harness import NO_HTTP_ANSWER, STEADY, LocalShard, eventually, require_tool, skip_outside_ci, tideline
 from postgres import running_postgres
 from real_shard import Machines
+from samples import Sample
 from stored_shards import STORED, start_on, unpack
 
 from bench.tools import SCRATCH, cores, free_ports, memory_mb, ports_returned
@@ -171,6 +173,12 @@ def lone_node(new_shard):
 def stored_node(folder, new_shard):
     """Starts a shard of one node on what an earlier release stored. See tests/stored/make_nodes.py."""
     return lambda name: start_on(new_shard(), unpack(STORED / f"nodes/{name}.tar.xz", folder / "stored"))
+
+
+@pytest.fixture
+def sample(request, folder, new_shard):
+    """Gives what an earlier release stored for this test. See tests/support/samples.py."""
+    return functools.partial(Sample, request.node.name, folder, new_shard)
 
 
 @pytest.fixture

@@ -46,7 +46,7 @@ def make(name):
                 shard.sql(transaction)
         finally:
             shard.down()
-        pack(shard, ("n1", "repo"), STORED / f"nodes/{name}.tar.xz")
+        pack(shard.dir, ("n1", "repo"), STORED / f"nodes/{name}.tar.xz")
 
 
 if __name__ == "__main__":

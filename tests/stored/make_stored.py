@@ -203,7 +203,7 @@ def main(version: str) -> None:
             (shard.dir / "expected.json").write_text(json.dumps(play(shard)))
         finally:
             shard.down()
-        pack(shard, (*NODES, "repo", "expected.json"), STORED / f"version-{version}.tar.xz")
+        pack(shard.dir, (*NODES, "repo", "expected.json"), STORED / f"version-{version}.tar.xz")
 
 
 if __name__ == "__main__":

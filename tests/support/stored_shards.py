@@ -19,13 +19,13 @@ def made_up_secrets(folder):
     return settings
 
 
-def pack(shard, names, archive):
+def pack(folder, names, archive):
     def without_home(entry):  # With it, the unpacked nodes would take themselves for a copy of the shard.
         return None if entry.name.endswith("/home") else entry
 
     with tarfile.open(archive, "w:xz", preset=9) as contents:
         for name in names:
-            contents.add(shard.dir / name, name, filter=without_home)
+            contents.add(folder / name, name, filter=without_home)
 
 
 def unpack(archive, folder):
@@ -45,29 +45,34 @@ def crc32c(text):
     return crc ^ 0xFFFFFFFF
 
 
-def move_to_free_ports(record_file, members):
-    sealed = json.loads(record_file.read_text())
+def with_members(record, members):
+    sealed = json.loads(record)
     sealed["record"]["members"] = members
     sealed["crc32c"] = crc32c(json.dumps(sealed["record"], sort_keys=True, separators=(",", ":")))
-    record_file.write_text(json.dumps(sealed))
+    return json.dumps(sealed)
 
 
-def start_on(shard, unpacked):
-    """Brings a new local shard up on the unpacked nodes and their repository."""
+def replace_folders(shard, unpacked, settings):
+    """Makes a stopped local shard of the unpacked nodes and their repository. Gives its members."""
     nodes = [node.name for node in unpacked.glob("n?")]
-    shard.up(standbys=len(nodes) - 1, settings=made_up_secrets(unpacked.parent))
+    shard.up(standbys=len(nodes) - 1, settings=settings)
     shard.down()
     members = json.loads((shard.dir / "n1/shard.json").read_text())["record"]["members"]
     for name in (*nodes, "repo", "etcd"):
         shutil.rmtree(shard.dir / name)
     for name in (*nodes, "repo"):
         (unpacked / name).rename(shard.dir / name)
-    for name in nodes:
-        move_to_free_ports(shard.dir / name / "shard.json", members)
+    for record in shard.dir.glob("n?/shard.json"):
+        record.write_text(with_members(record.read_text(), members))
+    return members
 
+
+def start_on(shard, unpacked):
+    """Brings a new local shard up on the unpacked nodes and their repository."""
+    members = replace_folders(shard, unpacked, made_up_secrets(unpacked.parent))
     assert "recover-etcd" in shard.refusal("cluster", "up")
-    for name in nodes:
-        shard.await_state(name, "catching_up")
+    for member in members:
+        shard.await_state(member["name"], "catching_up")
     shard.run("recover-etcd")
     shard.run("status", "--wait", "90s")
     return shard
