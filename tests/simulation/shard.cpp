@@ -41,7 +41,7 @@ Config choose_settings() {
 
 }  // namespace
 
-Shard::Shard(const std::function<void(Config&)>& adjust)
+Shard::Shard(const std::function<void(Config&)>& adjust, const std::vector<std::string>& zones)
     : store(world().add_machine("store", "127.0.1.2").mounts.at("store").disk), settings(choose_settings()) {
   world().scheduler.process().machine->mounts["store"].disk = store;
   world().scheduler.process().machine->mounts["second"].disk = second_store;
@@ -56,7 +56,9 @@ Shard::Shard(const std::function<void(Config&)>& adjust)
        settings.cache_size / kMiB, settings.redo_distance / kMiB, to_seconds(settings.redo_time),
        settings.standby_log_limit, to_seconds(settings.failover_timeout));
 
-  for (int left = one_of({3, 3, 3, 4, 5}); left > 0; --left) add_host();
+  zoned_ = zoned_ && zones.empty();
+  for (const std::string& zone : zones) add_host(zone);
+  for (int left = zones.empty() ? one_of({3, 3, 3, 4, 5}) : 0; left > 0; --left) add_host();
   found();
 }
 
@@ -106,9 +108,11 @@ Host& Shard::add(const std::string& machine_name, Config config) {
   return host;
 }
 
-Host& Shard::add_host() {
+Host& Shard::add_host(const std::optional<std::string>& zone) {
   const std::string name = fmt::format("n{}", hosts.size() + 1);
-  Host& host = add(name, config_for(name));
+  Config config = config_for(name);
+  config.zone = zone.value_or(config.zone);
+  Host& host = add(name, std::move(config));
   world().network.route_to(host.machine);
   return host;
 }

@@ -17,11 +17,13 @@ inline constexpr const char* kSecondRepo = "/second/repository";
 
 class Shard {
  public:
-  // The caller's machine mounts the repository too.
-  explicit Shard(const std::function<void(Config&)>& adjust = [](Config&) {});
+  // The caller's machine mounts the repository too. With `zones`, the shard has one node in each of those.
+  explicit Shard(
+      const std::function<void(Config&)>& adjust = [](Config&) {},
+      const std::vector<std::string>& zones = {});
 
   // For a node that is not a member yet.
-  Host& add_host();
+  Host& add_host(const std::optional<std::string>& zone = {});
   // Another machine with the same name and settings, and an empty disk.
   Host& add_double(const Host& original);
   [[nodiscard]] Config config_for(const std::string& name);
@@ -54,7 +56,7 @@ class Shard {
   Host& add(const std::string& machine_name, Config config);
   void found();
 
-  const bool zoned_ = dice().one_in(2);
+  bool zoned_ = dice().one_in(2);
   std::size_t addresses_ = 0;
   std::string id_;
 };
