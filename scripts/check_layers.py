@@ -36,11 +36,11 @@ INNER_LAYERS = {
 
 def inner_violations(folder: str, path: Path, source: str) -> Iterator[str]:
     layers = INNER_LAYERS[folder]
-    layer = "/".join(path.parts[2:-1])
+    layer = "".join(path.parts[2:-1][:1])
     if layer not in layers:
         yield f"{path}: its folder is not in INNER_LAYERS"
     else:
-        for used in re.findall(rf'^#include "{folder}/(?:(\w+)/)?\w+\.h"', source, re.MULTILINE):
+        for used in re.findall(rf'^#include "{folder}/(?:(\w+)/)?[\w/]+\.h"', source, re.MULTILINE):
             if used not in layers[: layers.index(layer) + 1]:
                 yield f"{path}: {folder}/{layer} may not use {folder}/{used}"
 
