@@ -45,6 +45,7 @@ class RunningNode final : public Node {
                   [this](NodeReport& report) {
                     storage_.describe(report);
                     report.gives_notice = true;
+                    report.level = kOwnLevel;
                     report.notices = links_.notice.held();
                     // Its giver had read a record of that epoch.
                     if (const std::uint64_t newest = newest_of(report.notices);

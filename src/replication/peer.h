@@ -21,9 +21,10 @@ enum class Feature : std::uint64_t {
   kBase = 15,
   kFreePagesInBrief = 256,
   kRelease5 = 4096,
-  kClockInStream = 65536
+  kClockInStream = 65536,
+  kRelease7 = 1 << 20,  // The last of these. Later releases tell their level in a report.
 };
-inline constexpr std::uint64_t kAllFeatures = 15 | 256 | 4096 | 65536;
+inline constexpr std::uint64_t kAllFeatures = 15 | 256 | 4096 | 65536 | 1 << 20;
 
 // Who this end is. Both ends prove that they know the secret, which is never sent.
 struct PeerIdentity {

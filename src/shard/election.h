@@ -60,6 +60,7 @@ struct NodeReport {
   std::uint64_t members_mark = 0;       // The epoch of a change of members that its machine recalls.
   Notices notices;                      // Those of the newest epoch that it has stored.
   Inheritance inheritance;
+  FeatureLevel level{};  // The highest that its program supports.
 
   [[nodiscard]] std::uint64_t newest_generation() const {
     return std::max(record_generation, led_generation);

@@ -12,6 +12,7 @@ using Json = nlohmann::json;
 
 constexpr int kRecordVersion = 1;
 constexpr int kUpgradedRecordVersion = 2;
+constexpr int kLeveledRecordVersion = 3;
 constexpr int kUpdateTries = 20;
 constexpr int kNoteTries = 3;
 
@@ -36,9 +37,15 @@ Result<Member> member_of(const Json& json) {
 
 std::string text_of(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
+// An older program drops the fields that it does not know when it writes, so it must refuse the record.
+int version_of(const ShardRecord& record) {
+  if (record.level > FeatureLevel::kRelease6) return kLeveledRecordVersion;
+  return record.upgraded ? kUpgradedRecordVersion : kRecordVersion;
+}
+
 Result<ShardRecord> record_of(const Json& sealed) {
   const int version = sealed.at("version");
-  if (version != kRecordVersion && version != kUpgradedRecordVersion) {
+  if (version < kRecordVersion || version > kLeveledRecordVersion) {
     return fail(ErrorCode::kUnsupported, "the shard record has version {}; upgrade this program", version);
   }
   const Json& json = sealed.at("record");
@@ -68,7 +75,11 @@ Result<ShardRecord> record_of(const Json& sealed) {
                         Lsn(std::stoull(closed_at.at("end").get<std::string>()))};
   }
   record.upgraded = json.value("upgraded", false);
-  if (record.upgraded != (version == kUpgradedRecordVersion))
+  const auto level = json.value("level", std::uint64_t{0});
+  if (level > std::to_underlying(kOwnLevel))
+    return fail(ErrorCode::kUnsupported, "the shard uses features of a later release; upgrade this program");
+  record.level = static_cast<FeatureLevel>(level);
+  if (version != version_of(record))
     return fail(ErrorCode::kCorrupt, "the shard record has the wrong version; it must not be edited by hand");
   record.paused = json.at("paused");
   record.barred = json.value("barred", Names());
@@ -106,6 +117,7 @@ ShardRecord ShardRecord::fresh(std::string name, std::vector<Member> members) {
   ShardRecord record{.name = std::move(name), .id = random_hex(8), .members = std::move(members)};
   record.primary = record.members.front().name;
   record.upgraded = true;
+  record.level = kOwnLevel;
   return record;
 }
 
@@ -217,6 +229,7 @@ Bytes ShardRecord::encode() const {
                      {"marked", marked},
                      {"closed_at", closed_at ? to_json(*closed_at) : Json()},
                      {"upgraded", upgraded},
+                     {"level", level},
                      {"paused", paused},
                      {"barred", barred},
                      {"lossy_timeline", lossy_timeline},
@@ -230,9 +243,7 @@ Bytes ShardRecord::encode() const {
                      {"stopped_at", stopped_at ? std::to_string(stopped_at->offset()) : ""},
                      {"clock_at_stop", clock_at_stop.time_since_epoch().count()},
                      {"generation", generation}};
-  return text_of({{"version", upgraded ? kUpgradedRecordVersion : kRecordVersion},
-                  {"crc32c", crc32c(text_of(json))},
-                  {"record", json}});
+  return text_of({{"version", version_of(*this)}, {"crc32c", crc32c(text_of(json))}, {"record", json}});
 }
 
 Result<ShardRecord> ShardRecord::decode(ByteView value) {

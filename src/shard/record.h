@@ -14,6 +14,7 @@
 #include "log/incarnation.h"
 #include "shard/continuity.h"
 #include "shard/etcd.h"
+#include "shard/feature_level.h"
 
 namespace tideline {
 
@@ -84,6 +85,7 @@ struct ShardRecord {
 
   // The database may hold what 0.4.0 would mishandle, so the record has a version that it refuses.
   bool upgraded = false;
+  FeatureLevel level{};  // Every member supports it.
 
   bool paused = false;  // No automatic failover.
   Names barred;         // These neither lead nor join the sync set.

@@ -93,20 +93,48 @@ TEST(Messages, AReportSurvivesEncodingAndNoPrefixOfItDecodes) {
                           .replayed = Lsn(2),
                           .archived = Lsn(3),
                           .record_generation = 8};
-  const Bytes bytes = encode(report);
-  EXPECT_EQ(must(decode_report(bytes)), report);
-  for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(decode_report(bytes.substr(0, size)));
+  for (const FeatureLevel reader : {FeatureLevel::kRelease6, kOwnLevel}) {
+    const Bytes bytes = encode(report, reader);
+    EXPECT_EQ(must(decode_report(bytes)), report);
+    for (std::size_t size = 0; size < bytes.size(); ++size)
+      EXPECT_FALSE(decode_report(bytes.substr(0, size)));
+  }
+}
+
+// A field that one form forgot would decide elections differently in a shard of two releases.
+TEST(Messages, BothFormsOfAReportCarryTheSameFields) {
+  const Bytes old = encode(NodeReport{.name = "n1"}, FeatureLevel::kRelease6);
+  int tried = 0;
+  for (std::size_t place = 0; place < old.size(); ++place) {
+    Bytes changed = old;
+    changed[place] = static_cast<char>(changed[place] + 1);
+    const auto report = decode_report(changed);
+    if (!report) continue;
+    ++tried;
+    EXPECT_EQ(must(decode_report(encode(*report))), *report) << place;
+  }
+  EXPECT_GT(tried, 150);
+  const NodeReport with_lists{.name = "n1",
+                              .withdrawn = {"n2"},
+                              .needs = {{"n3", Lsn(4)}},
+                              .behind = {"n4"},
+                              .vitals = {.symptom = Symptom{Resource::kNetwork, 2s, 1s, {}, true, true}},
+                              .inheritance = {kFirst, {Incarnation{5}}},
+                              .level = kOwnLevel};
+  EXPECT_EQ(must(decode_report(encode(with_lists))), with_lists);
 }
 
 TEST(Messages, WhateverDecodesSurvivesAnotherTrip) {
-  const Bytes report =
-      encode(NodeReport{.name = "n1", .history = History().branch(kFirst, Lsn()).branch(kSecond, Lsn(9))});
+  const NodeReport plain{.name = "n1", .history = History().branch(kFirst, Lsn()).branch(kSecond, Lsn(9))};
+  const std::array reports{encode(plain), encode(plain, FeatureLevel::kRelease6)};
   const Bytes fence = encode(Fence{kSecond, "n2"});
   const Bytes range = encode(LogRequest{Lsn(1), Lsn(2)});
   std::mt19937_64 random(1);
   for (int round = 0; round < 50'000; ++round) {
-    if (const auto decoded = decode_report(mutate(report, random))) {
-      ASSERT_EQ(must(decode_report(encode(*decoded))), *decoded);
+    for (const Bytes& report : reports) {
+      if (const auto decoded = decode_report(mutate(report, random))) {
+        ASSERT_EQ(must(decode_report(encode(*decoded))), *decoded);
+      }
     }
     if (const auto decoded = decode_fence(mutate(fence, random))) {
       ASSERT_EQ(must(decode_fence(encode(*decoded))).claimant, decoded->claimant);

@@ -45,7 +45,17 @@ TEST(ShardRecord, RefusesEveryAlteredByteAndAnotherVersion) {
     altered[i] = static_cast<char>(altered[i] ^ 1);
     EXPECT_FALSE(ShardRecord::decode(altered)) << altered;
   }
-  EXPECT_TRUE(fails_with(ShardRecord::decode(R"({"version": 3})"), ErrorCode::kUnsupported));
+  EXPECT_TRUE(fails_with(ShardRecord::decode(R"({"version": 4})"), ErrorCode::kUnsupported));
+}
+
+TEST(ShardRecord, IsReadableOnlyByProgramsThatSupportItsLevel) {
+  ShardRecord record = two_nodes();
+  EXPECT_TRUE(record.encode().contains(R"("version":3)"));
+  record.level = FeatureLevel::kRelease6;
+  EXPECT_TRUE(record.encode().contains(R"("version":2)"));
+  EXPECT_EQ(must(ShardRecord::decode(record.encode())), record);
+  record.level = FeatureLevel{std::to_underlying(kOwnLevel) + 1};
+  EXPECT_TRUE(fails_with(ShardRecord::decode(record.encode()), ErrorCode::kUnsupported));
 }
 
 TEST(ShardRecord, AnAbandonmentHidesNoLossBeforeOrAfterIt) {

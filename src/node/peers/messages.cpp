@@ -1,145 +1,115 @@
 #include "node/peers/messages.h"
 
-#include <array>
-#include "shard/notice.h"
+#include "base/fields.h"
+#include "node/peers/report_of_0_6.h"
 
 namespace tideline {
+
+// The symptom's work stays with its node.
+template <>
+constexpr auto kFields<Symptom> = std::tuple{
+    Field{1, &Symptom::resource}, Field{2, &Symptom::delay},      Field{3, &Symptom::peers_delay},
+    Field{4, &Symptom::hung},     Field{5, &Symptom::overloaded},
+};
+
+template <>
+constexpr auto kFields<Load> = std::tuple{
+    Field{1, &Load::cores},
+    Field{2, &Load::transfers},
+};
+
+template <>
+constexpr auto kFields<Vitals> = std::tuple{
+    Field{1, &Vitals::delays},   Field{2, &Vitals::symptom},  Field{3, &Vitals::convalescent},
+    Field{4, &Vitals::gave_way}, Field{5, &Vitals::too_weak}, Field{6, &Vitals::load},
+};
+
+template <>
+constexpr auto kFields<Inheritance> = std::tuple{
+    Field{1, &Inheritance::timeline},
+    Field{2, &Inheritance::lineage},
+};
+
+template <>
+constexpr auto kFields<NodeReport> = std::tuple{
+    Field{1, &NodeReport::name},
+    Field{2, &NodeReport::incarnation},
+    Field{3, &NodeReport::promised},
+    Field{4, &NodeReport::history},
+    Field{5, &NodeReport::end},
+    Field{6, &NodeReport::ceiling},
+    Field{7, &NodeReport::owed},
+    Field{8, &NodeReport::trusted},
+    Field{9, &NodeReport::sound},
+    Field{10, &NodeReport::gives_notice},
+    Field{11, &NodeReport::leading},
+    Field{12, &NodeReport::hears_primary},
+    Field{13, &NodeReport::serving},
+    Field{14, &NodeReport::copying},
+    Field{15, &NodeReport::reaches_etcd},
+    Field{16, &NodeReport::preparing},
+    Field{17, &NodeReport::knows_archive},
+    Field{18, &NodeReport::short_of_room},
+    Field{19, &NodeReport::lacks_pages},
+    Field{20, &NodeReport::has_origin},
+    Field{21, &NodeReport::withdrawn},
+    Field{22, &NodeReport::needs},
+    Field{23, &NodeReport::starved},
+    Field{24, &NodeReport::start},
+    Field{25, &NodeReport::replayed},
+    Field{26, &NodeReport::strain_percent},
+    Field{27, &NodeReport::behind},
+    Field{28, &NodeReport::vitals},
+    Field{29, &NodeReport::archived},
+    Field{30, &NodeReport::record_generation},
+    Field{31, &NodeReport::led_generation},
+    Field{32, &NodeReport::members_mark},
+    Field{33, &NodeReport::notices},
+    Field{34, &NodeReport::inheritance},
+    Field{35, &NodeReport::level},
+    Field{36, &NodeReport::was_cut_off},
+};
+
 namespace {
 
-constexpr std::array kReportFlags = {&NodeReport::trusted, &NodeReport::sound, &NodeReport::leading,
-                                     &NodeReport::hears_primary, &NodeReport::serving};
-// The null ones are 0.5.0's.
-constexpr std::array<bool NodeReport::*, 8> kLaterFlags = {nullptr,
-                                                           &NodeReport::copying,
-                                                           &NodeReport::reaches_etcd,
-                                                           &NodeReport::preparing,
-                                                           &NodeReport::knows_archive,
-                                                           &NodeReport::short_of_room,
-                                                           &NodeReport::was_cut_off,
-                                                           nullptr};
+// A report of 0.6.0 begins with the length of its node's name, which is never empty.
+constexpr std::uint8_t kTagged = 0;
 
 Result<> finish(const Decoder& in) {
   if (in.finished()) return {};
-  return fail(ErrorCode::kCorrupt, "a peer sent a malformed message");
+  return fail(malformed_message());
 }
 
-void put_names(Encoder& out, const Names& names) {
-  out.put(static_cast<std::uint8_t>(names.size()));
-  for (const std::string& name : names) out.put_sized(name);
+Result<NodeReport> decode_tagged_report(ByteView bytes) {
+  Decoder in(bytes.substr(sizeof kTagged));
+  const ByteView fields = in.get_sized();
+  TRY(finish(in));
+  return decode_fields<NodeReport>(fields);
 }
 
-Names get_names(Decoder& in) {
-  Names names;
-  for (auto left = in.get<std::uint8_t>(); left > 0 && in.ok(); --left) names.emplace_back(in.get_sized());
-  return names;
-}
-
-void put_vitals(Encoder& out, const Vitals& vitals) {
-  for (const Duration delay : vitals.delays) out.put(delay.count());
-  const Symptom symptom = vitals.symptom.value_or(Symptom());
-  for (const bool flag :
-       {vitals.convalescent, vitals.gave_way, vitals.symptom.has_value(), symptom.hung, symptom.overloaded})
-    out.put(static_cast<std::uint8_t>(flag));
-  out.put(symptom.resource).put(symptom.delay.count()).put(symptom.peers_delay.count());
-}
-
-// The symptom's work stays with its node.
-Vitals get_vitals(Decoder& in) {
-  const auto flag = [&] { return in.get<std::uint8_t>() != 0; };
-  const auto delay = [&] { return std::clamp<Duration>(Duration(in.get<Duration::rep>()), {}, 24h); };
-  Vitals vitals;
-  for (Duration& each : vitals.delays) each = delay();
-  vitals.convalescent = flag();
-  vitals.gave_way = flag();
-  const bool has_symptom = flag();
-  Symptom symptom;
-  symptom.hung = flag();
-  symptom.overloaded = flag();
-  symptom.resource = in.get<Resource>();
-  symptom.delay = delay();
-  symptom.peers_delay = delay();
-  if (has_symptom && symptom.resource <= kResources.back()) vitals.symptom = symptom;
-  return vitals;
+// Delays are multiplied and the resource is an index, so neither may be just any number.
+void bound(Vitals& vitals) {
+  const auto clamp = [](Duration& delay) { delay = std::clamp<Duration>(delay, {}, 24h); };
+  std::ranges::for_each(vitals.delays, clamp);
+  if (!vitals.symptom) return;
+  clamp(vitals.symptom->delay);
+  clamp(vitals.symptom->peers_delay);
+  if (vitals.symptom->resource > kResources.back()) vitals.symptom.reset();
 }
 
 }  // namespace
 
-Bytes encode(const NodeReport& report) {
+Bytes encode(const NodeReport& report, FeatureLevel reader) {
+  if (reader == FeatureLevel::kRelease6) return encode_for_0_6(report);
   Bytes bytes;
-  Encoder out(bytes);
-  out.put_sized(report.name).put(report.promised).put_sized(report.history.encode());
-  out.put(report.end).put(report.ceiling).put(report.archived).put(report.record_generation);
-  out.put(report.start).put(report.replayed);
-  for (const auto flag : kReportFlags) out.put(static_cast<std::uint8_t>(report.*flag));
-  Bytes later;  // A reader takes the fields that it knows from this, and missing ones as zero.
-  Encoder out_later(later);
-  out_later.put(report.incarnation).put(report.owed).put(static_cast<std::uint8_t>(report.starved));
-  put_vitals(out_later, report.vitals);
-  put_names(out_later, report.behind);
-  out_later.put(report.strain_percent)
-      .put(static_cast<std::uint8_t>(report.vitals.too_weak))
-      .put(report.vitals.load);
-  for (const auto flag : kLaterFlags)
-    out_later.put(static_cast<std::uint8_t>(flag != nullptr && report.*flag));
-  put_names(out_later, report.withdrawn);
-  out_later.put(static_cast<std::uint8_t>(report.needs.size()));
-  for (const auto& [name, from] : report.needs) out_later.put_sized(name).put(from);
-  out_later.put(newest_of(report.notices)).put(report.led_generation);
-  out_later.put(report.inheritance.timeline)
-      .put(static_cast<std::uint8_t>(report.inheritance.lineage.size()));
-  for (const Incarnation each : report.inheritance.lineage) out_later.put(each);
-  out_later.put(static_cast<std::uint8_t>(report.lacks_pages))
-      .put(static_cast<std::uint8_t>(report.has_origin))
-      .put(static_cast<std::uint8_t>(report.gives_notice));
-  out_later.put(static_cast<std::uint8_t>(report.notices.size()));
-  for (const std::uint64_t notice : report.notices) out_later.put(notice);
-  out_later.put(report.members_mark);
-  out.put_sized(later);
+  Encoder(bytes).put(kTagged).put_sized(encode_fields(report));
   return bytes;
 }
 
 Result<NodeReport> decode_report(ByteView bytes) {
-  Decoder in(bytes);
-  NodeReport report;
-  report.name = in.get_sized();
-  report.promised = in.get<Timeline>();
-  report.history = TRY(History::decode(in.get_sized()));
-  report.end = in.get<Lsn>();
-  report.ceiling = in.get<Lsn>();
-  report.archived = in.get<Lsn>();
-  report.record_generation = in.get<std::uint64_t>();
-  report.start = in.get<Lsn>();
-  report.replayed = in.get<Lsn>();
-  for (const auto flag : kReportFlags) report.*flag = in.get<std::uint8_t>() != 0;
-  Decoder later(in.get_sized());
-  report.incarnation = later.get<Incarnation>();
-  report.owed = later.get<Lsn>();
-  report.starved = later.get<std::uint8_t>() != 0;
-  report.vitals = get_vitals(later);
-  report.behind = get_names(later);
-  report.strain_percent = later.get<std::uint8_t>();
-  report.vitals.too_weak = later.get<std::uint8_t>() != 0;
-  report.vitals.load = later.get<Load>();
-  for (const auto flag : kLaterFlags) {
-    if (later.get<std::uint8_t>() != 0 && flag != nullptr) report.*flag = true;
-  }
-  report.withdrawn = get_names(later);
-  for (auto left = later.get<std::uint8_t>(); left > 0 && later.ok(); --left) {
-    const std::string name(later.get_sized());
-    report.needs[name] = later.get<Lsn>();
-  }
-  if (const auto newest = later.get<std::uint64_t>(); newest != 0) report.notices = {newest};
-  report.led_generation = later.get<std::uint64_t>();
-  report.inheritance.timeline = later.get<Timeline>();
-  for (auto left = later.get<std::uint8_t>(); left > 0 && later.ok(); --left)
-    report.inheritance.lineage.push_back(later.get<Incarnation>());
-  report.lacks_pages = later.get<std::uint8_t>() != 0;
-  report.has_origin = later.get<std::uint8_t>() != 0;
-  report.gives_notice = later.get<std::uint8_t>() != 0;
-  for (auto left = later.get<std::uint8_t>(); left > 0 && later.ok(); --left)
-    report.notices.insert(later.get<std::uint64_t>());
-  report.members_mark = later.get<std::uint64_t>();
-  TRY(finish(in));
+  NodeReport report =
+      TRY(bytes.starts_with(kTagged) ? decode_tagged_report(bytes) : decode_report_of_0_6(bytes));
+  bound(report.vitals);
   return report;
 }
 

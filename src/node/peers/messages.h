@@ -6,6 +6,7 @@
 
 namespace tideline {
 
+// A new request gives its payload and its answer tagged fields; see base/fields.h.
 enum class Request : MessageType {
   kProbe = 1,        // The generation of a leader's record, or nothing; gives a NodeReport.
   kFence = 2,        // A Fence; gives a NodeReport, made after the promise.
@@ -45,7 +46,7 @@ struct LogRequest {
   Lsn limit;
 };
 
-[[nodiscard]] Bytes encode(const NodeReport& report);
+[[nodiscard]] Bytes encode(const NodeReport& report, FeatureLevel reader = kOwnLevel);
 [[nodiscard]] Bytes encode(const Fence& fence);
 [[nodiscard]] Bytes encode(const LogRequest& range);
 [[nodiscard]] Result<NodeReport> decode_report(ByteView bytes);

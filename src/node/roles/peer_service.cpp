@@ -45,11 +45,11 @@ Result<Bytes> answer_about_backup(Links& links, Service& service, const Message&
 }
 
 Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service& service,
-                     const Message& message, const std::stop_token& stop) {
+                     const Message& message, FeatureLevel asker, const std::stop_token& stop) {
   switch (static_cast<Request>(message.type)) {
     case Request::kProbe:
       if (!message.payload.empty()) standing.led_under(Decoder(message.payload).get<std::uint64_t>());
-      return encode(standing.report());
+      return encode(standing.report(), asker);
     case Request::kFence:
     case Request::kRollbackFence: {
       const Fence fence = TRY(decode_fence(message.payload));
@@ -57,16 +57,16 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
         standing.hear_of_rollback(fence.timeline.number);
       standing.promise(fence.timeline, fence.claimant);
       TRY(fault_point("fence.promised"));
-      return encode(standing.report());
+      return encode(standing.report(), asker);
     }
     case Request::kAwaitLeader:
       standing.wait(
           [](const Standing::View& view) { return view.activity != Standing::Activity::kCampaigning; },
           now() + links.config.failover_timeout / 2, stop);
-      return encode(standing.report());
+      return encode(standing.report(), asker);
     case Request::kNotice:
       TRY(links.notice.store(Decoder(message.payload).get<std::uint64_t>()));
-      return encode(standing.report());
+      return encode(standing.report(), asker);
     case Request::kRuleOutRivals: {
       const auto leader = service.leader.borrow();
       if (!leader) return fail(ErrorCode::kUnavailable, "{} is not the primary", links.config.name);
@@ -151,9 +151,10 @@ std::unique_ptr<PeerService> serve_members(Storage& storage, Standing& standing,
       Purpose::kNode, [&](PeerConnection& peer, const std::stop_token& stop) -> Result<> {
         if (peer.peer_name() == links.config.name && peer.peer_incarnation() != standing.self().incarnation)
           links.strays.note(peer.peer_name(), peer.peer_address().host);
+        const FeatureLevel asker = peer.both_have(Feature::kRelease7) ? kOwnLevel : FeatureLevel::kRelease6;
         while (true) {
           const Message message = TRY(peer.receive());
-          const Bytes reply = TRY(answer(storage, standing, links, service, message, stop));
+          const Bytes reply = TRY(answer(storage, standing, links, service, message, asker, stop));
           TRY(peer.send(message.type, reply, now() + 10s));
         }
       });

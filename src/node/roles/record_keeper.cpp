@@ -1,6 +1,7 @@
 #include "node/roles/record_keeper.h"
 
 #include "base/logging.h"
+#include "node/roles/level_raise.h"
 #include "node/roles/notices.h"
 #include "node/roles/rival_check.h"
 #include "runtime/backoff.h"
@@ -17,6 +18,9 @@ RecordKeeper::RecordKeeper(Standing& standing, Links& links, const ShardRecord& 
     : standing_(standing), links_(links) {
   set_proven(proven);
   thread_ = start_task("etcd-note", [this](const std::stop_token& stop) { note_etcds_processes(stop); });
+  if (proven.level < kOwnLevel)
+    level_raise_ =
+        start_task("level-raise", std::bind_front(raise_feature_level, std::ref(links), proven.timeline));
 }
 
 Result<> RecordKeeper::check(const Names& lost, const std::stop_token& stop) {
