@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Follows docs/moving-in.md: a PostgreSQL ledger moves in under load, through two failovers, and back."""
+"""Follows docs/streams.md: a PostgreSQL ledger moves in under load, through two failovers, and back."""
 
 import argparse
 import json

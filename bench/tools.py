@@ -87,7 +87,7 @@ def resident_memory(pid: int) -> int:
 
 
 def memory_bound_mib(cache_size: int, log_buffer: int, query_memory: int, connections: int) -> int:
-    """What docs/memory.md allows a node with these settings, which are in MiB."""
+    """What docs/getting-started.md#memory allows a node with these settings, which are in MiB."""
     return cache_size + log_buffer + query_memory * 9 // 8 + connections + 1024
 
 

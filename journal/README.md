@@ -1,7 +1,7 @@
 # Journal
 
 Why Tideline is as it is: each decision's problem, the options with their figures, and what failed. An entry tells of the commit that it
-names. [The manual](../docs/architecture.md) and the `README.md` of each folder under `src/` tell today's design.
+names. [The manual](../README.md#manual) and the `README.md` of each folder under `src/` tell today's design.
 
 ## Log and replication
 
@@ -154,6 +154,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Checks of 0.6.0](checks-0.6.0.md) | The scripts of the known bugs, and the tests that failed on the way |
 | The promises of [the core](promises-of-the-core.md), [SQL](promises-of-sql.md) and [backups](promises-of-backups.md) | Where the manual promised too little or contradicted itself, and each outcome |
 | Faults admitted [in fixes](admitted-in-fixes.md) and [in the journal](admitted-in-the-journal.md) | What became of each |
+| [What older releases need](older-releases.md) | The full checks and upgrade steps of each release up to 0.6.0 |
 | [The changelog's mending steps](mending-steps.md) | What they did to data that 0.5.0 had spoiled |
 | [Loosened checks](loosened-checks.md) | A verdict on each, and the defences that still have no test |
 | [The rigs on 0.6.0](rigs-0.6.0.md) | Every run at peak |

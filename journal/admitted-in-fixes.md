@@ -35,7 +35,7 @@ Where a row here says "no test", [the known issues](../docs/known-issues.md) are
 | An idle original that cannot leave a pulse | [Open](bugs/forced-failover-of-a-copy-claims.md): `test_a_forced_failover_of_a_copy_claims_nothing` |
 | An unreadable `notice` forgets another region | `NoticeFile` takes it for an open notice, not for none. If every node of a left-out region loses that file, the region is as if it had never heard, which is open: `test_open_regions.py`. By reading |
 | A member that was declared lost runs on | Open, like the region |
-| A clock that was wrong from the start | Not a bug: `--to-time` goes [by the primary's clock](../docs/restore.md). By reading |
+| A clock that was wrong from the start | Not a bug: `--to-time` goes [by the primary's clock](../docs/recovery.md). By reading |
 | A lost object shows after hours | Not a bug: `status` gives the age of its look |
 | Archive tiers pass for restorable | [Fixed](bugs/archive-tier-passed-for-restorable.md), against a stand-in |
 | Effects in joins | Open (no test) |
@@ -61,7 +61,7 @@ Where a row here says "no test", [the known issues](../docs/known-issues.md) are
 | A primary without the repository keeps all log | Not a bug: promise 4 asks for it |
 | More damage makes a node unusable | Not a bug: promise 3 asks for it |
 | `--to-time` after a clock was far ahead | Not a bug: the time is ambiguous, and the refusal gives the positions. By reading |
-| A rollback moves a sequence past its bounds | That it gives no number is [by design](../docs/rollback.md). Its dump is open: `test_a_sequence_that_a_rollback_has_exhausted_loads` |
+| A rollback moves a sequence past its bounds | That it gives no number is [by design](../docs/recovery.md#roll-the-shard-back). Its dump is open: `test_a_sequence_that_a_rollback_has_exhausted_loads` |
 | `0A000` after an old snapshot's description | Not a bug: the driver's columns no longer fit, as [the manual](../docs/clients.md) says. By reading |
 | A suspended `FETCH` loses its enum | It was real, and is [fixed](bugs/cursor-lost-its-enum.md): `test_suspended_fetch.py` |
 | What 0.2.1 and 0.3.0 left | Open: `test_open_repository.py`, `test_open_dumps.py` |

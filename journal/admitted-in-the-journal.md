@@ -25,11 +25,11 @@ Its loosened checks are in [an entry of their own](loosened-checks.md).
 | `settings reset` waits after a restart | Real: with `archive_interval=60s` it still waited after 25 s. It watches for a rival primary, and [the manual](../docs/configuration.md#the-shards-settings) now states that cost |
 | No tally file on a full disk | [Open](bugs/no-free-byte-frees-no-room.md): `test_open_full_disks.py` |
 | Garbage in kept files on a disk with no free byte | The same |
-| Index entries take untraced memory | Not a bug: the 60 MiB are within [the stated sum](../docs/memory.md). Not traced or run again |
+| Index entries take untraced memory | Not a bug: the 60 MiB are within [the stated sum](../docs/getting-started.md#memory). Not traced or run again |
 | A fill takes memory for each value | [Another cause is fixed](bugs/runs-were-read-all-at-once.md). This one is not settled: 16 bytes a value show only near 2 TB, which is not at hand |
 | The memory rig's peak rose | [Traced to runs](archive-beside-runs.md). The rest is open (no test) |
 | `rollback --without` leaves a seed | [Fixed](bugs/rollback-left-a-lost-node-in-the-settings.md) |
-| Queued DDL stalls payments | Not a bug: each try is bounded, as [the manual](../docs/schema-changes.md#what-a-change-holds-up) says. By reading |
+| Queued DDL stalls payments | Not a bug: each try is bounded, as [the manual](../docs/sql.md#schema-changes) says. By reading |
 | A row's waiter can starve | [By design](row-convoy.md); `lock_timeout` bounds the wait. By reading |
 | A full standby stops serving | Not a bug: it takes no log below half its reserve, and reads go on at the primary. By reading |
 | A slow repository lets log pile up | Not a bug: promise 4 refuses writes then |

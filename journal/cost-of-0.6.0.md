@@ -52,7 +52,7 @@ They do for the pause after a crash. The clients' outage in the drill and the sh
 
 Nothing was profiled, and no fix was measured alone, so these runs do not say which fixes cost the time.
 All data was in memory, so an added flush or read of a disk would hardly show. The peak of 40,000 a second was not offered through a backup or a rejoin.
-Each failover lost one node while etcd was sound, so [the elections that now wait](../docs/failover.md#when-the-record-may-be-old) were not measured.
+Each failover lost one node while etcd was sound, so [the elections that now wait](../docs/failover.md#when-etcd-has-restarted) were not measured.
 The ledger is a quarter of that in [the rigs](rigs-0.5.0.md), whose figures do not compare with these.
 
 ## Method

@@ -50,7 +50,7 @@ The outside checks of 0.3.0 suspected these, or saw them once, without a script.
 | `FOR UPDATE` of 280,000 rows blocks children of other parents | [Real, and fixed](bugs/locks-after-updates-share-the-table.md) |
 | A result row of 240 MiB gives `53200` | [A documented limit](bugs/leads-on-answers.md) |
 | An enum of 100,000 labels cannot rename one | [Real, and fixed](bugs/full-enum-could-not-rename.md) |
-| `tideline log` fails while a node of 0.2.1 leads | Not tried. This version's tools refuse 0.2.1, so a shard [goes to 0.3.0 first](../CHANGELOG.md#upgrading-from-030) |
+| `tideline log` fails while a node of 0.2.1 leads | Not tried. This version's tools refuse 0.2.1, so a shard [goes to 0.3.0 first](older-releases.md#upgrading-from-030) |
 
 ## Later leads on SQL
 

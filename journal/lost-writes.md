@@ -32,7 +32,7 @@ mapping would count 2 GiB against the process at 2 TB. It is synced with the pag
 failures, and an unsynced note would go in the same one.
 
 A tree of checksums over the file, rooted in the control file, would also catch a disk that loses a page's write
-and its note's. That takes two faults in two files, so we left it, and [said so](../docs/hazards.md).
+and its note's. That takes two faults in two files, so we left it, and [said so](../docs/internals/hazards.md).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # The changelog's mending steps, on data that 0.5.0 spoiled
 
-The [steps](../CHANGELOG.md#if-you-ran-050) were written from the bugs' causes. Here 0.5.0's own program spoiled the data, and the steps were taken as written.
+The [steps](older-releases.md#if-you-ran-050) were written from the bugs' causes. Here 0.5.0's own program spoiled the data, and the steps were taken as written.
 
 ## Rows and indexes
 

@@ -2,7 +2,7 @@
 
 The measure is [`payments`](../bench/README.md#the-drill): a transfer among millions of old ones, two balances, two statement entries
 and a 7 KiB receipt, on data five times the cache. Peak is 40,000 a second, which is 300 MB/s of log. **This version reaches peak for
-seconds, and does not hold it.** [Targets](#targets) lists what is met and missed. [Scale](../docs/scale.md) covers sizing, and
+seconds, and does not hold it.** [Targets](#targets) lists what is met and missed. [Scale](../docs/performance.md) covers sizing, and
 [0.2.1's entry](performance-0.2.1.md#single-statements) single statements.
 
 ## On separate machines
@@ -62,7 +62,7 @@ The outage lasts until 99% of the clients have committed again. After every run 
 | Is cut off from nodes and clients | The same | 1 | 1.78; the last client 2.48 | The role moved after 1.0 s |
 
 In the last three, 95% of the rate was back within 2.3 s and the backlog gone within 3.3 s. Those clients
-[gave up on a silent connection](../docs/failover.md#a-silent-primary-and-its-clients) after a second. With ordinary password hashing, 256 clients on one
+[gave up on a silent connection](../docs/clients.md#finding-the-primary) after a second. With ordinary password hashing, 256 clients on one
 machine need 1.45 s after a crash; 2,000 need 2.0 s without it.
 
 Six power losses at 10,000 a second, of the primary, of two nodes and of all five, lost none of 1,210,931 acknowledged payments.

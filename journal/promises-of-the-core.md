@@ -36,7 +36,7 @@ An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" i
 | A forced failover can choose a barred node | Not a bug. `choose_successor` takes it last, and only with an accepted loss, where the other way is a restore |
 | No bound on a switchover's pause | The manual promises none. The pause under load is not measured on 0.6.0 |
 | No bound on reaching the new primary | The same |
-| Catching up at the top rate; a start reads all page versions | Both are costs that the manual states, in [performance](../docs/performance.md) and [scale](../docs/scale.md#memory). Not measured again |
+| Catching up at the top rate; a start reads all page versions | Both are costs that the manual states, in [performance](../docs/performance.md) and [scale](../docs/getting-started.md#memory). Not measured again |
 | More than `redo_distance` is held | [Fixed](bugs/a-catch-up-outran-redo-distance.md) |
 | A lost kept file shows late | [Fixed](bugs/lost-kept-files-went-unnoticed.md). That it costs a resync is within promise 3 |
 | A lost `positions.1` can make a node unusable | Not a bug: refusing is [a fix](bugs/page-lost-with-all-its-notes.md) for stale pages |
@@ -69,7 +69,7 @@ An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" i
 | A barred node never leads | See above. The manual now names the exception |
 | Any standby takes a synchronous one's place | Open, as above |
 | `redo_distance` is the most to replay | Fixed, as above |
-| No step depends on the size | A rejoin reads page versions [as it needs them](../docs/scale.md#memory), and at worst all: a thousandth of the data. By reading |
+| No step depends on the size | A rejoin reads page versions [as it needs them](../docs/getting-started.md#memory), and at worst all: a thousandth of the data. By reading |
 | A full disk blocks no recovery | Open, as above |
 | A node of 0.4.0 waits, and is not refused | Open (no test) |
 | Older folders open, yet nodes go through 0.4.0 | Not a bug. The first is about stored data, and the second about the handshake of running nodes |

@@ -106,7 +106,7 @@ commits, so it includes detection and that client's login.
 | The same, for the median of 128 clients that reconnect at once | `ledger` flat out, 32,000 | 15 | 0.68 s | 0.77 s |
 | A synchronous standby, by a crash or by silence | `ledger`, 20,000 | 10 | 0.013 s | 0.022 s |
 | The primary's machine, cut off with its member of etcd† | `receipts`, 5,000 | 6 | 1.07 s | 1.68 s |
-| The same, for a client that [must notice it and tries that host first](../docs/failover.md#a-silent-primary-and-its-clients)† | The same | 6 | 2.49 s | 2.53 s |
+| The same, for a client that [must notice it and tries that host first](../docs/clients.md#finding-the-primary)† | The same | 6 | 2.49 s | 2.53 s |
 
 The 128 clients share 8 cores, and take 0.5 s† to log in to a healthy primary too; the slowest was back after 0.97 s.
 In half of the cuts the machine had etcd's leader; the slowest was one of those. The cuts were made outside the script.

@@ -1,6 +1,6 @@
 # Half an hour on small disks
 
-**Question.** Do memory and disk level off under mixed updates, backups and switchovers, within [the manual's bound](../docs/memory.md)? `bench/soak.py` asks it.
+**Question.** Do memory and disk level off under mixed updates, backups and switchovers, within [the manual's bound](../docs/getting-started.md#memory)? `bench/soak.py` asks it.
 
 Three nodes each had a disk of 512 MiB in memory, 64 MiB of cache and as much `query_memory`. Four clients replaced 480 values of 1 KiB to 1 MiB, about 70 MiB in all, and a fifth updated 1,000 short rows at a time.
 A watchdog would have killed a node at 1,192 MiB, a little under the bound. The machine was crowded. The program was a forerunner of 0.6.0, with [the smaller heaps](bugs/memory-stayed-after-a-change-of-role.md).

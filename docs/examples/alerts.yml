@@ -1,4 +1,4 @@
-# Prometheus alert rules. Each has a section of the same name in runbooks.md.
+# Prometheus alert rules. Each has a section of the same name in ../monitoring.md.
 groups:
   - name: tideline
     rules:

@@ -1,5 +1,5 @@
 -- Prints each table's rows and a sum of their digests, as of one snapshot. The same data gives the same
--- output on PostgreSQL and on Tideline: psql -XAtq -f fingerprint.sql. See ../moving-in.md.
+-- output on PostgreSQL and on Tideline: psql -XAtq -f fingerprint.sql. See ../streams.md.
 \set ON_ERROR_STOP on
 SET TimeZone = 'UTC';
 SET DateStyle = 'ISO';

@@ -10,4 +10,4 @@
 
 **Test.** `RefusalTest.AFunctionAsAFieldAndAFieldAsAFunctionAreUnsupported`.
 
-**Beside it,** `pg_typeof` of a row's field gives a domain's base type. So it does for any value of a domain, which is a [listed difference](../../docs/sql-types.md#known-differences-from-postgresql).
+**Beside it,** `pg_typeof` of a row's field gives a domain's base type. So it does for any value of a domain, which is a [listed difference](../../tests/differential/README.md#known-differences).

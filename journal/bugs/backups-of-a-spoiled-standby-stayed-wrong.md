@@ -6,7 +6,7 @@
 
 **Cause.** The steps mended only the node. `backup verify` does not check a full backup's pages against the log.
 
-**Fix.** [The steps](../../CHANGELOG.md#if-you-ran-rollback) now end with a full backup, and name the backup to use for the span before it.
+**Fix.** [The steps](../older-releases.md#if-you-ran-rollback) now end with a full backup, and name the backup to use for the span before it.
 
 **Test.** None, since only the changelog changed. The steps were [run later](../mending-steps.md).
 

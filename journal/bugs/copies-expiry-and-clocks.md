@@ -24,5 +24,5 @@ Still open: a copy that runs only while the original is down cannot be told from
 same timeline. A clock step that leaves the log's times in order, because nothing was committed around it, cannot be seen.
 
 The copy of running processes has no test, and none was attempted. A second start from the same files draws a new incarnation, so it is the case that is
-[already refused](../../docs/failover.md#which-process-is-the-member). `fork` copies one thread only. That leaves a hypervisor's snapshot, or a tool that restores a process from its memory, and the tests have neither.
+[already refused](../../docs/operations.md#add-remove-or-replace-a-node). `fork` copies one thread only. That leaves a hypervisor's snapshot, or a tool that restores a process from its memory, and the tests have neither.
 Nor is there a fix: the clone has every secret and every number that the original has drawn.

@@ -17,7 +17,7 @@ Neither step depends on who asks, so it holds for a first election, and for a pr
 
 **Test.** `test_an_older_disk_passes_over_no_write_although_most_of_etcd_ran_on`, `test_a_deposed_primary_saves_nothing_although_all_of_etcd_answers`, `Losses.AMemberOfEtcdThatRanOnClearsOnlyItsOwnMachine`.
 
-**Cost.** Where [the record may be old](../../docs/failover.md#when-the-record-may-be-old) and a heard machine has restarted, a silent node is awaited even if its member of etcd runs.
+**Cost.** Where [the record may be old](../../docs/failover.md#when-etcd-has-restarted) and a heard machine has restarted, a silent node is awaited even if its member of etcd runs.
 
 **What remains.** Raft does not mend the outvoted member. In two of two runs it answered no read even after `recover-etcd`, while `status` called the shard healthy. Nothing was lost, and a later failover worked.
 That was [fixed later](outvoted-member-of-etcd.md).

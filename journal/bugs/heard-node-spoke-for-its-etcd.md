@@ -11,7 +11,7 @@ Then n2 and n5 lost power, n3 came back on an older disk, and n2's node started.
 
 **Test.** `test_a_node_that_answers_does_not_speak_for_its_member_of_etcd`. One line of `Losses.AMachineThatRestartedMayHaveTakenItsEtcdBack` had expected the mistake, and now expects the doubt.
 
-**Cost.** In a shard of four or more, a silent node without etcd can cause [the same waits](../../docs/failover.md#when-the-record-may-be-old) as one with it.
+**Cost.** In a shard of four or more, a silent node without etcd can cause [the same waits](../../docs/failover.md#when-etcd-has-restarted) as one with it.
 The tester of this fix met the worst of them: with two spare nodes of five off, a restart of the other three machines waits, where it had gone on. The two spare ones and one older disk
 may be all the witnesses of a notice, so that wait cannot simply be dropped. Asking more witnesses would end it, and was not tried. `test_three_of_five_machines_restart_while_two_spare_ones_are_off` is expected to fail.
 

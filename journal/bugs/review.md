@@ -1,6 +1,6 @@
 # Bugs found by a review
 
-The code was read against [the hazards](../../docs/hazards.md), the invariants, and the documentation of S3,
+The code was read against [the hazards](../../docs/internals/hazards.md), the invariants, and the documentation of S3,
 etcd, `fsync` and PostgreSQL's protocol.
 
 | What | How it was found | Fix |

@@ -8,7 +8,7 @@
 | `control` | A lower ceiling skips a rewind, and the standby shows discarded writes | An outside check |
 | A page that a rewind has replaced | It is newer than its note, so it passes, with discarded writes | Asking the same of every file |
 
-The other files were already harmless or checked against another; [the hazards](../../docs/hazards.md#what-no-checksum-shows) list each.
+The other files were already harmless or checked against another; [the hazards](../../docs/internals/hazards.md#what-no-checksum-shows) list each.
 
 A fourth fault belongs here, since it too took one copy for the truth. A standby that was asked to resync from a primary with a
 damaged page tried for ever, and served nothing meanwhile. We had written that its sound copy was destroyed. Where the

@@ -6,7 +6,7 @@
 
 **Cause.** The changelog put `compare` after the upgrade, which forces a change of primary.
 
-**Fix.** [That check](../../CHANGELOG.md#if-you-ran-rollback) is now the first step. A resync by 0.5.0 [may copy from another wrong standby](a-resync-copied-from-another-wrong-standby.md), so those are stopped first, and `compare` is repeated.
+**Fix.** [That check](../older-releases.md#if-you-ran-rollback) is now the first step. A resync by 0.5.0 [may copy from another wrong standby](a-resync-copied-from-another-wrong-standby.md), so those are stopped first, and `compare` is repeated.
 
 **Test.** None, since only the changelog changed. The steps were [run later](../mending-steps.md).
 

@@ -1,4 +1,4 @@
-// Names everything in a node's data folder, and sorts it into kinds. docs/formats.md says what each holds.
+// Names everything in a node's data folder, and sorts it into kinds. See docs/internals/formats.md.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-"""The scripts of docs/moving-in.md under load, there and back, with both sides failing over on each way.
+"""The scripts of docs/streams.md under load, there and back, with both sides failing over on each way.
 
 It runs only when named: make test-python ARGS=tests/cluster/rehearse_moving_in.py"""
 

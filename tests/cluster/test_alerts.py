@@ -89,13 +89,13 @@ def watched(new_shard, folder):
 
 
 def test_every_rule_is_tested_here_and_has_a_runbook():
-    runbooks = (ROOT / "docs/runbooks.md").read_text()
+    runbooks = (ROOT / "docs/monitoring.md").read_text()
     tests = "".join(
         (ROOT / f"tests/cluster/test_{name}.py").read_text()
         for name in ("alerts", "health", "limping", "mending", "diagnosis")
     )
     for rule in yaml.safe_load(RULES.read_text())["groups"][0]["rules"]:
-        assert f"## {rule['alert']}\n" in runbooks
+        assert f"### {rule['alert']}\n" in runbooks
         assert f'"{rule["alert"].removeprefix("Tideline")}"' in tests
 
 

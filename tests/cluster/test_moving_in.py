@@ -1,4 +1,4 @@
-"""Runs the scripts of docs/moving-in.md as they are printed."""
+"""Runs the scripts for moving in, of docs/streams.md, as they are printed."""
 
 import os
 import re
@@ -19,7 +19,7 @@ class Move:
     def __init__(self, old, new, folder):
         self.old, self.new, self.folder = old, new, folder
         shutil.copytree(ROOT / "docs/examples", folder)
-        manual = (ROOT / "docs/moving-in.md").read_text().replace("PASSWORD '...'", "PASSWORD 'secret'")
+        manual = (ROOT / "docs/streams.md").read_text().replace("PASSWORD '...'", "PASSWORD 'secret'")
         for hosts, side in (("old", old), ("db1,db2,db3", new)):
             login = "host={host} port={port} dbname={dbname} user=mover password=secret"
             parts = {"dbname": "postgres", **conninfo_to_dict(side)}

@@ -1,4 +1,4 @@
-"""A node stays within the memory that docs/memory.md gives it."""
+"""A node stays within the memory that docs/getting-started.md#memory gives it."""
 
 import contextlib
 

@@ -1,4 +1,4 @@
-"""The steps of docs/undo.md, under load."""
+"""The steps of "Get deleted rows back" in docs/recovery.md, under load."""
 
 import json
 

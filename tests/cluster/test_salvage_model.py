@@ -199,7 +199,7 @@ class World:
                 row["amount"] *= 100
 
     def settle_keys(self, table, lost):
-        """Step 3 of docs/undo.md."""
+        """Step 2 of "Get deleted rows back" in docs/recovery.md."""
         assert lost["keys_in_use"] == len(table.taken) or table.rewritten
         if table.rewritten and (kept := set(table.rows) - table.taken):
             self.run(f"DELETE FROM {lost['stored_in']} WHERE id IN ({table.literals(kept)})")

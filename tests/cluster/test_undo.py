@@ -1,4 +1,4 @@
-"""The steps of "Undoing a mistake" in docs/rollback.md, under load."""
+"""The steps of "Roll the shard back" in docs/recovery.md, under load."""
 
 import subprocess
 

@@ -16,7 +16,7 @@ BEGIN
   RAISE NOTICE 'fired % % % % % % % at % sees % %',
     TG_NAME, TG_WHEN, TG_LEVEL, TG_OP, TG_TABLE_NAME, OLD, NEW,
     pg_trigger_depth(), (SELECT ROW(count(*), sum(n)) FROM parent), (SELECT ROW(count(p), sum(n)) FROM child);
-  -- Deferred triggers could go on for ever. For TRUNCATE, see the differences in docs/triggers.md.
+  -- Deferred triggers could go on for ever. For TRUNCATE, see the differences in README.md.
   IF pg_trigger_depth() < 3 AND nextval('deeds') < 2000 AND (TG_WHEN, TG_OP) <> ('BEFORE', 'TRUNCATE') THEN
     CASE TG_ARGV[0]
       WHEN 'skip' THEN IF key % 3 = 0 THEN RETURN NULL; END IF;

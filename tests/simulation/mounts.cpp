@@ -5,7 +5,7 @@
 namespace tideline::simulation {
 namespace {
 
-// Until every node has heard that the repository has moved on; see docs/repository.md.
+// Until every node has heard that the repository has moved on; see docs/backups.md.
 constexpr Duration kCopyAge = 6s;
 constexpr Duration kPatience = 2s;
 

@@ -422,7 +422,7 @@ class LostRows {
     const TableMatch& table = place.table;
     if (table.now && !TRY(present_.run("SELECT 1 FROM " + table.target().name + " LIMIT 1")).empty()) {
       return fail(ErrorCode::kUnsupported,
-                  "{} has no primary key that would tell which rows are lost; see docs/undo.md",
+                  "{} has no primary key that would tell which rows are lost; see docs/recovery.md",
                   table.then.name);
     }
     for (const std::string& oid : std::views::keys(table.detached)) {

@@ -101,7 +101,7 @@ void print_for_people(const Salvage& found) {
     fmt::print(
         "\n! In {}, {} of the lost keys now have other contents. "
         "Its INSERT fails until you settle those. If a migration converted the table's values, convert the "
-        "lost ones too; see docs/undo.md.\n",
+        "lost ones too; see docs/recovery.md.\n",
         printable(table.name), table.keys_in_use);
   }
   for (const auto* sentences : {&found.differences, &found.doubts}) {
@@ -135,7 +135,7 @@ Result<> salvage(const SalvageFlags& flags) {
   TRY(present.run(found.tables.empty() ? "ROLLBACK" : "COMMIT"));
   flags.json ? print_for_programs(found, copy.has_value()) : print_for_people(found);
   if (is_sure(found)) return {};
-  return fail(ErrorCode::kConflict, "{}, but the result is not certain; see docs/undo.md. {}",
+  return fail(ErrorCode::kConflict, "{}, but the result is not certain; see docs/recovery.md. {}",
               found.tables.empty() ? "no lost row was found" : "the rows are stored in the schema " + schema,
               printable(*(found.differences.empty() ? found.doubts : found.differences).begin()));
 }
