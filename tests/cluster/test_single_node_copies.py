@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from harness import eventually, sql
-from unarchived_writes import crash, notices_damage_without_its_marks
+from unarchived_writes import TABLE, crash, notices_damage_without_its_marks, repository_away
 
 PAID = "SELECT id FROM payments"
 
@@ -172,3 +172,17 @@ def test_a_survivor_without_a_folder_for_marks_saves_nothing_once_it_is_alone(ne
     run_dir.unlink()
     shard.sql("INSERT INTO payments VALUES (1)", node=shard.primary())
     assert list(run_dir.glob("saved-*.mark"))
+
+
+def test_a_single_node_whose_disk_is_lost_keeps_just_its_archived_writes(lone_node, new_shard):
+    pay = "INSERT INTO payments DEFAULT VALUES RETURNING id"
+    lone_node.sql(TABLE)
+    archived = lone_node.sql(pay)
+    lone_node.run("backup", "create")
+    conninfo = lone_node.conninfo()
+    with repository_away(lone_node):
+        sql(conninfo, pay)
+        crash(lone_node, "n1")
+    shutil.rmtree(lone_node.dir / "n1")
+    restored = new_shard("restored").up("--from-repo", lone_node.dir / "repo", standbys=0)
+    assert restored.sql(PAID) == archived

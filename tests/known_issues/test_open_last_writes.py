@@ -29,21 +29,6 @@ def test_a_single_node_notices_that_its_whole_machine_went_back(lone_node, run_d
         assert not lone_node.status()["primary"] or lone_node.sql("SELECT id FROM payments") == paid
 
 
-@known_issue("a single node whose disk is lost takes the writes that were not archived with it")
-def test_a_single_nodes_last_write_outlives_its_disk(lone_node, new_shard):
-    lone_node.sql(TABLE)
-    lone_node.run("backup", "create")
-    conninfo = lone_node.conninfo()
-    with repository_away(lone_node):
-        paid = sql(conninfo, "INSERT INTO payments DEFAULT VALUES RETURNING id")
-        crash(lone_node, "n1")
-    shutil.rmtree(lone_node.dir / "n1")
-    restored = new_shard("restored").up("--from-repo", lone_node.dir / "repo", standbys=0)
-    left = restored.sql("SELECT id FROM payments")
-    with shows_the_bug():
-        assert left == paid
-
-
 @known_issue("after an accepted loss, a sequence repeats numbers that lay beyond its leap")
 def test_a_sequence_passes_any_number_of_log_that_is_gone(steady_shard):
     shard = steady_shard

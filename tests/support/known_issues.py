@@ -1,4 +1,4 @@
-"""Marks the test of a bug that is still open. docs/known-issues.md describes each."""
+"""Marks the test of a bug that is still open. docs/known-issues.md, or its feature's page, describes each."""
 
 import contextlib
 
