@@ -141,6 +141,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [The shard's own etcd](local-etcd.md) | Client certificates from the first moment |
 | [Many shards](many-shards.md) | Restarts in turn, dead shards, and new keys in three rounds |
 | [Concerns](concerns.md) | That nodes judge their health, for `status` and alerts alike |
+| [A short manual](short-manual.md) | What the manual keeps, and where the rest went |
 | [Diagnosis](diagnosis.md) | How `status` finds what commits wait for, and rehearses the next fault |
 
 ## Checks and measurements
