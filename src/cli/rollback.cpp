@@ -277,6 +277,14 @@ Error explain_failure(const ShardLink& link, const Member& leader, const ShardRe
                                  : "See `tideline status` for whether the rollback had begun");
 }
 
+Names running_members(const Survey& survey) {
+  Names running;
+  for (const NodeView& node : survey.nodes) {
+    if (node.answers()) running.push_back(node.member.name);
+  }
+  return running;
+}
+
 Result<> roll_back_running(const RollbackFlags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
   const ShardRecord before = TRY(link.store().read(link.config().shard));
@@ -294,14 +302,15 @@ Result<> roll_back_running(const RollbackFlags& flags) {
                   {"without", flags.losses.members},
                   {"accept_data_loss", flags.accept_data_loss},
                   {"dry_run", true}};
-  for (const NodeView& node : survey.nodes) {
-    if (node.serves()) request["serving"].push_back(node.member.name);
-  }
+  request["serving"] = running_members(survey);
   // The leader asks the others itself.
   if (TRY(survey.require_answering(leader.name))->status.value("version", "").starts_with("0.4."))
     return fail(ErrorCode::kUnsupported,
                 "a running shard cannot be rolled back yet: {} runs 0.4.0; upgrade it", leader.name);
-  const std::uint64_t pages = TRY(link.call_with_progress(leader, "rollback", request)).at("pages");
+  const Json trial = TRY(link.call_with_progress(leader, "rollback", request));
+  if (!trial.contains("permissions"))
+    return fail(ErrorCode::kUnsupported, "{} runs an older release. Upgrade it, and retry", leader.name);
+  const std::uint64_t pages = trial.at("pages");
   fmt::print("{}  {:<12} {} of pages on each node\n  {:<12} {}\n", describe(plan), "To undo",
              format_size(pages * kPageBytes), "Next primary", leader.name);
   (void)std::fflush(stdout);
@@ -315,6 +324,11 @@ Result<> roll_back_running(const RollbackFlags& flags) {
     return fail(
         ErrorCode::kConflict,
         "the shard has gone back since this plan was made, so this command changes nothing; run it again");
+  // A node may have started meanwhile. The leader finds those that start after this look.
+  const Survey last_look = link.survey();
+  TRY(require_all_heard(last_look, flags));
+  request["serving"] = running_members(last_look);
+  request["permissions"] = trial.at("permissions");
   request["dry_run"] = false;
   // Until here, a signal ends the command. Now it hangs up, which stops the leader.
   ProgressLine progress;

@@ -16,6 +16,7 @@ constexpr std::size_t kTables = 3;
 constexpr auto kSteps = std::to_array<std::string_view>({"rollback.staged",
                                                          "rollback.writes_stopped",
                                                          "rollback.before_record",
+                                                         "rollback.members_closed",
                                                          "rollback.after_record",
                                                          "rollback.marked",
                                                          "rollback.pages_back",
@@ -300,9 +301,12 @@ class Rollbacks {
     const std::uint64_t before = noticed_;
     const std::uint64_t starts = leader.starts;
     const Promise<Result<RollbackSummary>> answer;
-    leader.launch([=, target = aimed_at_.target](Node& node) {
-      answer.keep(node.roll_back({.target = target}, cancel.get_token()));
-    });
+    RollbackRequest request{.target = aimed_at_.target};
+    // The command refuses while a machine is silent. Here the rollback then goes on without closing anyone.
+    if (std::ranges::all_of(shard_.members(), &Host::serves)) {
+      for (const Host* host : shard_.members()) request.running.push_back(host->config.name);
+    }
+    leader.launch([=](Node& node) { answer.keep(node.roll_back(request, cancel.get_token())); });
     const auto answered = [&] { return answer.wait_until(now()); };
     if (!eventually(2 * kRecoveryTime, [&] { return answered() || leader.starts != starts; }))
       broken("stuck", "the rollback does not end: {}", shard_.describe());

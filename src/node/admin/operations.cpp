@@ -76,7 +76,11 @@ Result<Json> roll_back(Node& node, const Json& given, Stop stop) {
       .lost = names_in(given, "without"),
       .accept_data_loss = given.value("accept_data_loss", false),
       .dry_run = given.value("dry_run", false),
-      .serving = names_in(given, "serving")};
+      .running = names_in(given, "serving"),
+      .permissions =
+          given.contains("permissions")
+              ? std::optional(from_base64(given.at("permissions").get<std::string>()).value_or(Bytes()))
+              : std::nullopt};
   return json_of(TRY(node.roll_back(request, stop)));
 }
 
@@ -279,6 +283,7 @@ Json json_of(const RollbackSummary& summary) {
     sequences.push_back({{"name", sequence.first}, {"lowest", span.lowest}, {"highest", span.highest}});
   const std::optional<Lsn>& early_end = summary.archive_ends_early_at;
   return {{"pages", summary.pages},
+          {"permissions", to_base64(summary.permissions)},
           {"timeline", summary.history.newest().number},
           {"archive_ends_early_at", early_end ? Json(early_end->to_string()) : Json()},
           {"listed_commits", discarded.commits.size()},

@@ -79,8 +79,31 @@ Result<> Service::open_instance() {
 void Service::let_clients_in(NodeState state, std::string reason) {
   serving.offer(*instance_);
   standing_.set_state(state, std::move(reason));
-  if (!std::exchange(clients_in_, true)) clients->attach(instance_->sql());
+  if (!clients_in_.exchange(true)) clients->attach(instance_->sql());
   if (instance_->promoted()) instance_->subscriptions().resume(instance_->sql());
+}
+
+Result<> Service::serve_as_standby_if(const std::function<Result<>()>& permission, std::string reason) {
+  const MutexLock lock(door_mutex_);
+  TRY(permission());
+  standing_.rejoined(repairs_.finish_rejoin());
+  let_clients_in(NodeState::kStandby, std::move(reason));
+  return {};
+}
+
+bool Service::has_clients_in() const {
+  const MutexLock lock(door_mutex_);
+  return clients_in_;
+}
+
+void Service::note_permitted(const Seat& standby) {
+  const MutexLock lock(permitted_mutex_);
+  permitted_[standby.name] = standby.incarnation;
+}
+
+std::map<std::string, Incarnation> Service::permitted() const {
+  const MutexLock lock(permitted_mutex_);
+  return permitted_;
 }
 
 bool Service::drain(const std::string& reason, Instant deadline) {
@@ -96,7 +119,8 @@ void Service::reopen() {
 }
 
 void Service::shut_clients_out(NodeState state, const std::string& reason) {
-  if (std::exchange(clients_in_, false)) repairs_.begin_rejoin();
+  const MutexLock lock(door_mutex_);
+  if (clients_in_.exchange(false)) repairs_.begin_rejoin();
   standing_.set_state(state, reason);
   clients->detach(fmt::format("node {} is {}", config_.name, name_of(state)));
   serving.withdraw();

@@ -27,6 +27,12 @@ class Service {
   // Does nothing if it is open.
   [[nodiscard]] Result<> open_instance();
   void let_clients_in(NodeState state, std::string reason);
+  // Ends a rejoin, if `permission` is given. has_clients_in() waits meanwhile, so it misses no permission.
+  [[nodiscard]] Result<> serve_as_standby_if(const std::function<Result<>()>& permission, std::string reason);
+  // These three are for any thread. See roles/rollback_fence.h.
+  [[nodiscard]] bool has_clients_in() const;
+  void note_permitted(const Seat& standby);
+  [[nodiscard]] std::map<std::string, Incarnation> permitted() const;
   // These two are for any thread. They stop all that writes, as pgwire::Server::drain() does, and undo that.
   bool drain(const std::string& reason, Instant deadline);
   void reopen();
@@ -46,7 +52,10 @@ class Service {
   Links& links_;
   Repairs& repairs_;
   std::unique_ptr<Instance> instance_;
-  bool clients_in_ = false;
+  mutable Mutex door_mutex_;  // Held while a standby's clients are let in, or anyone's are shut out.
+  std::atomic<bool> clients_in_ = false;
+  mutable Mutex permitted_mutex_;
+  std::map<std::string, Incarnation> permitted_ GUARDED_BY(permitted_mutex_);
 };
 
 }  // namespace tideline

@@ -99,11 +99,6 @@ class Standing {
   // What a leader knows of etcd shows this node that an older record is not current.
   void led_under(std::uint64_t generation);
   void recall_members_mark(std::uint64_t epoch);
-  // The timeline's number, from the rollback's leader. A node may hear that and yet never reach etcd.
-  void hear_of_rollback(std::uint64_t timeline) {
-    heard_rollback_ = std::max(heard_rollback_.load(), timeline);
-  }
-  [[nodiscard]] std::uint64_t heard_rollback() const { return heard_rollback_; }
   [[nodiscard]] bool informed() const;
   [[nodiscard]] bool may_follow(Timeline timeline) const;
   [[nodiscard]] NodeReport report();
@@ -173,7 +168,6 @@ class Standing {
   std::stop_source stopping_;
   std::atomic<bool> starved_ = false;
   std::atomic<Duration> saving_stalled_{};
-  std::atomic<std::uint64_t> heard_rollback_ = 0;
   std::atomic<bool> preparing_ = false;
   std::atomic<Instant> progress_due_ = kNever;
   std::atomic<Instant> hears_until_ = kNever;

@@ -70,6 +70,15 @@ constexpr auto kFields<NodeReport> = std::tuple{
     Field{36, &NodeReport::was_cut_off},
 };
 
+template <>
+constexpr auto kFields<Tenure> = std::tuple{Field{1, &Tenure::timeline}};
+
+template <>
+constexpr auto kFields<Permissions> = std::tuple{
+    Field{1, &Permissions::timeline},
+    Field{2, &Permissions::processes},
+};
+
 namespace {
 
 // A report of 0.6.0 begins with the length of its node's name, which is never empty.
@@ -125,6 +134,14 @@ Result<Fence> decode_fence(ByteView bytes) {
   TRY(finish(in));
   return fence;
 }
+
+Bytes encode(const Tenure& tenure) { return encode_fields(tenure); }
+
+Result<Timeline> decode_tenure(ByteView bytes) { return TRY(decode_fields<Tenure>(bytes)).timeline; }
+
+Bytes encode(const Permissions& permissions) { return encode_fields(permissions); }
+
+Result<Permissions> decode_permissions(ByteView bytes) { return decode_fields<Permissions>(bytes); }
 
 Bytes encode(const LogRequest& range) { return Bytes(bytes_of(range)); }
 

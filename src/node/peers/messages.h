@@ -29,16 +29,29 @@ enum class Request : MessageType {
   kRoomToGoBack = 24,     // A rollback's fork; gives nothing if the disk has room to follow it.
   kKeptRecords = 25,      // See answer_about_kept().
   kPassLostNumbers = 26,  // See roles/lost_numbers.h; gives nothing.
-  kRollbackFence = 27,    // As kFence, for the timeline of a rollback that is recorded.
-  kTally = 30,            // Gives repo::Tally::known(), whether it may make a repository, and Home::state().
-  kSettings = 31,         // See SettingsKeeper::answer().
-  kOrigin = 40,           // Gives an Origin; see roles/shared_origin.h.
-  kSlots = 50,            // See changes::SlotService::answer().
+  kRollbackFence = 27,    // As kFence and kCloseForRollback. 0.6.0 sends it once its rollback is recorded.
+  kMayServe =
+      28,  // The Tenure that a standby follows; gives nothing. For these three, see roles/rollback_fence.h.
+  kPermissions = 29,       // Gives Permissions.
+  kCloseForRollback = 32,  // The Tenure that ends, or none for a trial; gives nothing once clients are out.
+  kTally = 30,             // Gives repo::Tally::known(), whether it may make a repository, and Home::state().
+  kSettings = 31,          // See SettingsKeeper::answer().
+  kOrigin = 40,            // Gives an Origin; see roles/shared_origin.h.
+  kSlots = 50,             // See changes::SlotService::answer().
 };
 
 struct Fence {
   Timeline timeline;
   std::string claimant;
+};
+
+struct Tenure {
+  Timeline timeline;
+};
+
+struct Permissions {
+  Timeline timeline;                             // Of the primary that gave them.
+  std::map<std::string, Incarnation> processes;  // The last of each standby.
 };
 
 struct LogRequest {
@@ -48,9 +61,13 @@ struct LogRequest {
 
 [[nodiscard]] Bytes encode(const NodeReport& report, FeatureLevel reader = kOwnLevel);
 [[nodiscard]] Bytes encode(const Fence& fence);
+[[nodiscard]] Bytes encode(const Tenure& tenure);
+[[nodiscard]] Bytes encode(const Permissions& permissions);
 [[nodiscard]] Bytes encode(const LogRequest& range);
 [[nodiscard]] Result<NodeReport> decode_report(ByteView bytes);
 [[nodiscard]] Result<Fence> decode_fence(ByteView bytes);
+[[nodiscard]] Result<Timeline> decode_tenure(ByteView bytes);
+[[nodiscard]] Result<Permissions> decode_permissions(ByteView bytes);
 [[nodiscard]] Result<LogRequest> decode_log_request(ByteView bytes);
 
 }  // namespace tideline

@@ -7,6 +7,7 @@
 #include "node/roles/leader.h"
 #include "node/roles/lost_numbers.h"
 #include "node/roles/rollback.h"
+#include "node/roles/rollback_fence.h"
 #include "node/roles/shared_origin.h"
 #include "node/watches/disk_trial.h"
 #include "node/watches/packet_trial.h"
@@ -45,7 +46,8 @@ Result<Bytes> answer_about_backup(Links& links, Service& service, const Message&
 }
 
 Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service& service,
-                     const Message& message, FeatureLevel asker, const std::stop_token& stop) {
+                     const PeerConnection& peer, const Message& message, const std::stop_token& stop) {
+  const FeatureLevel asker = peer.both_have(Feature::kRelease7) ? kOwnLevel : FeatureLevel::kRelease6;
   switch (static_cast<Request>(message.type)) {
     case Request::kProbe:
       if (!message.payload.empty()) standing.led_under(Decoder(message.payload).get<std::uint64_t>());
@@ -53,9 +55,9 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
     case Request::kFence:
     case Request::kRollbackFence: {
       const Fence fence = TRY(decode_fence(message.payload));
-      if (static_cast<Request>(message.type) == Request::kRollbackFence)
-        standing.hear_of_rollback(fence.timeline.number);
       standing.promise(fence.timeline, fence.claimant);
+      if (static_cast<Request>(message.type) == Request::kRollbackFence)
+        TRY(close_for_rollback(standing, service, fence.timeline));
       TRY(fault_point("fence.promised"));
       return encode(standing.report(), asker);
     }
@@ -75,9 +77,9 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
     }
     case Request::kCallBack: {
       const ShardRecord record = *links.records.known();
-      const Member* asker = record.member(message.payload);
-      if (asker == nullptr) return fail(ErrorCode::kNotFound, "{} is no member", message.payload);
-      TRY(fetch_large_packet(*links.peers, *asker, stop));
+      const Member* caller = record.member(message.payload);
+      if (caller == nullptr) return fail(ErrorCode::kNotFound, "{} is no member", message.payload);
+      TRY(fetch_large_packet(*links.peers, *caller, stop));
       return Bytes();
     }
     case Request::kLargeAnswer:
@@ -103,6 +105,15 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
       leader->stop_writes(std::string(message.payload));
       return Bytes();
     }
+    case Request::kMayServe:
+      TRY(permit_to_serve(standing, service, {peer.peer_name(), peer.peer_incarnation()},
+                          TRY(decode_tenure(message.payload))));
+      return Bytes();
+    case Request::kPermissions:
+      return encode(Permissions{standing.report().promised, service.permitted()});
+    case Request::kCloseForRollback:
+      TRY(close_for_rollback(standing, service, TRY(decode_tenure(message.payload))));
+      return Bytes();
     case Request::kRoomToGoBack:
       TRY(require_room_to_follow(service, links.config, Decoder(message.payload).get<Lsn>()));
       return Bytes();
@@ -151,10 +162,9 @@ std::unique_ptr<PeerService> serve_members(Storage& storage, Standing& standing,
       Purpose::kNode, [&](PeerConnection& peer, const std::stop_token& stop) -> Result<> {
         if (peer.peer_name() == links.config.name && peer.peer_incarnation() != standing.self().incarnation)
           links.strays.note(peer.peer_name(), peer.peer_address().host);
-        const FeatureLevel asker = peer.both_have(Feature::kRelease7) ? kOwnLevel : FeatureLevel::kRelease6;
         while (true) {
           const Message message = TRY(peer.receive());
-          const Bytes reply = TRY(answer(storage, standing, links, service, message, asker, stop));
+          const Bytes reply = TRY(answer(storage, standing, links, service, peer, message, stop));
           TRY(peer.send(message.type, reply, now() + 10s));
         }
       });

@@ -26,14 +26,8 @@ namespace {
 constexpr Duration kRetryAfterError = 500ms;
 
 void close_if_rolled_back(const ShardRecord& record, Standing& standing, Service& service) {
-  if (service.instance() == nullptr) return;
-  const NodeReport own = standing.report();
-  if (predates_rollback(record, own)) {
+  if (service.instance() != nullptr && predates_rollback(record, standing.report()))
     service.close_instance(NodeState::kRewinding, "the shard was rolled back");
-  } else if (own.history.newest().number < standing.heard_rollback()) {
-    service.close_instance(NodeState::kCatchingUp,
-                           "the shard was rolled back, which it has yet to read in etcd");
-  }
 }
 
 // Carries out what the machine of shard/role.h decides, for one turn.

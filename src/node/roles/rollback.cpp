@@ -8,6 +8,7 @@
 #include "node/roles/carried_numbers.h"
 #include "node/roles/leader.h"
 #include "node/roles/notices.h"
+#include "node/roles/rollback_fence.h"
 #include "pages/patches.h"
 #include "repair/damaged_pages.h"
 #include "repair/pages_past.h"
@@ -27,7 +28,6 @@ constexpr Duration kLongestDecision = 1min;  // Writes are stopped meanwhile.
 constexpr Duration kLongestClaim = 5s;
 constexpr Duration kLongestCount = 20s;  // Of a member's changed pages.
 constexpr std::uint64_t kStagedAtOnceBytes = 64 * kMiB;
-constexpr Duration kLongestSilence = 10s;
 constexpr Duration kLookGap = 10ms;
 constexpr Duration kAskGap = 1s;
 
@@ -66,33 +66,6 @@ Result<> require_room_on_others(Links& links, const RollbackRequest& request, Ls
     if (answer || answer.error().code != ErrorCode::kDiskFull) return {};
     return naming_short_node(member.name, fail(answer.error()));
   });
-}
-
-bool is_silence(const Error& error) {
-  const auto is = [&](int code) { return error.message.ends_with(std::generic_category().message(code)); };
-  return error.code == ErrorCode::kTimeout || is(ETIMEDOUT) || is(EHOSTUNREACH) || is(ENETUNREACH);
-}
-
-// One that runs out of reach would go on showing the commits that are given up.
-Result<> require_all_in_reach(Links& links, const RollbackRequest& request, const std::stop_token& stop) {
-  if (request.serving.empty()) return {};
-  ShardRecord record = *links.records.known();
-  std::erase_if(record.members, [&](const Member& member) {
-    return member.name == links.config.name || std::ranges::count(request.lost, member.name) > 0;
-  });
-  const Canvass answers = links.peers->canvass(record.members, {.patience = kLongestSilence}, stop);
-  if (stop.stop_requested()) return fail(ErrorCode::kStopped, "it was interrupted");
-  Names unheard = unheard_members(record, answers.reports);
-  // One that did not serve may have begun to since, unless its machine ends the connection.
-  std::erase_if(unheard, [&](const std::string& name) {
-    return std::ranges::count(request.serving, name) == 0 && answers.failures.contains(name) &&
-           !is_silence(answers.failures.at(name));
-  });
-  if (unheard.empty()) return {};
-  return fail(ErrorCode::kUnavailable,
-              "{} does not answer {}, and would go on showing what is given up. Mend that link, or stop that "
-              "node, and retry",
-              fmt::join(unheard, " or "), links.config.name);
 }
 
 Result<repo::RestorePlan> make_plan(Standing& standing, Links& links, const RollbackRequest& request,
@@ -247,6 +220,8 @@ class Preparation {
       const ShardRecord next =
           TRY(with_rollback(record, config_.name, timeline, request_.lost, all_archived));
       TRY(give_notice(links_, record, next, stop, request_.lost));
+      TRY(close_all_members(links_, request_, record, stop));
+      TRY(fault_point("rollback.members_closed"));
       if (stop.stop_requested()) return fail(ErrorCode::kStopped, "it was interrupted");
       const Result<ShardRecord> swapped = links_.records.swap(next, stop);
       if (swapped) return fault_point("rollback.after_record");
@@ -304,10 +279,9 @@ Result<> finish(const StagedRollback& staged, Storage& storage, Standing& standi
   // The others would otherwise go on until they next read the record.
   const Task fence = start_task("rollback-fence", [&](const std::stop_token& stop) {
     const Bytes payload = encode(Fence{staged.history.newest(), config.name});
-    for (const Request request : {Request::kRollbackFence, Request::kFence})  // 0.5.0 knows only the second.
-      (void)links.peers->canvass(
-          record.members, {.request = request, .payload = payload, .patience = config.failover_timeout},
-          stop);
+    (void)links.peers->canvass(
+        record.members, {.request = Request::kFence, .payload = payload, .patience = config.failover_timeout},
+        stop);
   });
   claim_repository(links, staged.history, standing.stopping());  // Expiry goes by the claimed history.
   TRY(storage.open_log());
@@ -340,6 +314,7 @@ Result<RollbackSummary> roll_back(Storage& storage, Standing& standing, Links& l
     const EitherStop either(stop, instance.recalled());
     TRY(require_all_in_reach(links, request, either.token()));
     TRY(require_room_on_others(links, request, fork, either.token()));
+    summary.permissions = ask_for_permissions(links, either.token()).value_or(Bytes());
     return summary;
   }
 

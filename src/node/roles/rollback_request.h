@@ -10,12 +10,17 @@ struct RollbackRequest {
   Names lost;                     // These members leave the shard.
   bool accept_data_loss = false;  // Even if the archive lacks some of what is given up.
   bool dry_run = false;
-  Names serving;  // The command saw these serve, so they must answer the leader too.
+  // The command saw these run, so they must answer the leader too, and it saw the others stopped. Empty if
+  // the caller has seen to it that no member serves out of reach.
+  Names running;
+  // What a dry run gave before the command looked. It shows whether one has started since.
+  std::optional<Bytes> permissions;
 };
 
 struct RollbackSummary {
   Lsn target;
-  std::uint64_t pages = 0;  // That are taken back. A dry run gives only these two.
+  std::uint64_t pages = 0;  // That are taken back.
+  Bytes permissions;        // See RollbackRequest. A dry run gives only these three.
   History history;
   GivenUp given_up;
   std::optional<Lsn> archive_ends_early_at;

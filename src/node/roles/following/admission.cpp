@@ -4,6 +4,7 @@
 #include "node/peers/standbys.h"
 #include "node/roles/copies.h"
 #include "node/roles/lost_numbers.h"
+#include "node/roles/rollback_fence.h"
 #include "pages/replay_target.h"
 #include "runtime/backoff.h"
 #include "shard/sync_set.h"
@@ -66,9 +67,9 @@ Result<> Admission::catch_up(const std::stop_token& stop) {
       // Under a heavy load, replay may never be idle enough to see this itself.
       ReplayTarget(instance.cache()).note_caught_up();
       serve_copies(node_.standing, node_.links, node_.service);
-      if (!await_sync_set(stop)) break;
-      node_.standing.rejoined(node_.repairs.finish_rejoin());
-      node_.service.let_clients_in(NodeState::kStandby, link_.following());
+      if (await_sync_set(stop))
+        open_standby(node_.standing, node_.links, node_.service, link_.leader(), node_.turn.timeline,
+                     link_.following(), stop);
       break;
     }
     (void)replayed.wait(reached + 1, now() + kLagSampleGap, stop);
