@@ -61,6 +61,13 @@ CREATE FUNCTION audit.plus(int, int) RETURNS int LANGUAGE sql AS 'SELECT $1 + $2
 CREATE AGGREGATE audit.total(int) (SFUNC = audit.plus, STYPE = int, INITCOND = '0');
 CREATE FUNCTION audit.matches(text, text) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 ~ $2';
 CREATE INDEX fenced ON audit.cases (audit.matches(title, '^F')) WHERE score > 0;
+CREATE TABLE events_2019 (LIKE events INCLUDING GENERATED);
+ALTER TABLE events_2019 ALTER at SET NOT NULL;
+ALTER TABLE events ATTACH PARTITION events_2019 FOR VALUES FROM ('2019-01-01') TO ('2020-01-01');
+CREATE TABLE fees (id int PRIMARY KEY, amount int, parent int REFERENCES audit.cases);
+INSERT INTO fees VALUES (1, 25, 1);
+CREATE ROLE batch;
+GRANT TEMPORARY ON DATABASE tideline TO batch;
 REVOKE TEMPORARY ON DATABASE tideline FROM PUBLIC;
 CREATE ROLE auditor;
 GRANT SELECT ON accounts TO auditor
@@ -86,6 +93,10 @@ QUERIES = [
     "SELECT id FROM audit.cases WHERE audit.matches(title, '^F') AND score > 0",
     "SELECT pg_get_indexdef('audit.fenced'::regclass), 'audit.pair'::regtype::oid",
     "SELECT has_database_privilege('auditor', 'tideline', 'temporary')",
+    "SELECT has_database_privilege('batch', 'tideline', 'temporary')",
+    "SELECT *, tideline_conversions('fees'::regclass, 2::int2) FROM fees",
+    "SELECT tideline_added_keys('audit.cases'::regclass), tideline_added_keys('events_2019'::regclass)",
+    "SELECT conname, conislocal FROM pg_constraint WHERE conrelid = 'events_2019'::regclass ORDER BY 1",
     "SELECT * FROM audit.open_cases",
     "SELECT id, md5(image) FROM scans ORDER BY id",
     "SELECT audit.around(4), upper('é')",
@@ -174,6 +185,7 @@ def play(shard: LocalShard) -> dict[str, dict[str, str]]:
     shard.sql("INSERT INTO notes VALUES ('no key'), (NULL)")
     shard.run("backup", "create", "--checkpoint-spread", "1ms")
     shard.sql("DELETE FROM accounts WHERE id % 10 = 1; ALTER TABLE accounts ADD COLUMN branch int DEFAULT 7")
+    shard.sql("ALTER TABLE fees ALTER amount TYPE numeric(9, 2)")
     shard.run("restore-point", "before the failover")
     expected = {"before the failover": answers(shard.conninfo(), QUERIES)}
 

@@ -24,7 +24,7 @@ def check(conninfo, stored, moment):
     assert {query: rows.replace("pg_database_owner\n", "") for query, rows in found.items()} == expected
 
 
-def test_the_nodes_recover_and_the_diverged_one_rewinds(stored, new_shard):
+def test_the_nodes_recover_and_the_diverged_one_rewinds(stored, folder, new_shard):
     shard = start_on(new_shard(), stored)
     rejoin = shard.node("n1")["last_rejoin"]
     assert rejoin["method"] == "rewind" and rejoin["bytes_copied"] > 0
@@ -34,6 +34,13 @@ def test_the_nodes_recover_and_the_diverged_one_rewinds(stored, new_shard):
     assert shard.sql("INSERT INTO accounts (owner) VALUES ('new') RETURNING id > 650, branch") == [(True, 7)]
     shard.run("backup", "create", "--incremental")
     shard.run("compare")
+
+    # Now the repository has objects of both programs, as those without frames and those with them.
+    shard.sql("DELETE FROM accounts WHERE owner = 'new'")
+    shard.await_archive()
+    source = ("--from-repo", shard.dir / "repo", "--on-demand", "--read-only")
+    copy = new_shard("copy").up(*source, standbys=0, settings=made_up_secrets(folder)[1:])
+    check(copy.conninfo(), stored, "end")
 
 
 def test_the_repository_verifies_and_restores(stored, folder, new_shard):
