@@ -1,6 +1,7 @@
 #!/bin/bash
-# Builds earlier releases from this repository's history, once, for the upgrade tests. Each program
-# ends up as .cache/released/VERSION/tideline. Without that history, as in a tarball, this only says so.
+# Builds the last release from this repository's history, once, for the upgrade tests. It ends up as
+# .cache/released/VERSION/tideline. Without that history, as in a tarball, this only says so.
+# Name earlier releases to build those instead, as tests/support/samples.py needs to make a sample.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -31,7 +32,11 @@ build_release() {
   fi
 }
 
-build_release 0.2.1 6eb3df99e4ea26542210a949f76d814792723860
-build_release 0.4.0 abed9a619a708c88d267c4f8beb7359a42dc0a98
-build_release 0.5.0 e55da5e9597f24accc809ab8f04e32d8a16131fa
-build_release 0.6.0 597764ff70dda1b43ff66dd12e4562fc5e354325
+declare -A commits=(
+  [0.4.0]=abed9a619a708c88d267c4f8beb7359a42dc0a98
+  [0.5.0]=e55da5e9597f24accc809ab8f04e32d8a16131fa
+  [0.6.0]=597764ff70dda1b43ff66dd12e4562fc5e354325
+)
+for release in "${@:-0.6.0}"; do
+  build_release "$release" "${commits[$release]:?is no release that this script knows}"
+done

@@ -4,7 +4,6 @@ import asyncio
 
 import asyncpg
 import psycopg
-from harness import running_release
 
 LEGS = """CREATE TYPE cash AS (units int); CREATE TYPE leg AS (account int, moved cash, fees cash[]);
     CREATE TABLE entries (leg leg PRIMARY KEY);
@@ -59,25 +58,16 @@ def test_a_composite_type_has_one_oid_everywhere(lone_node):
     assert lone_node.sql(f"SELECT format_type({row}, -1), format_type({array}, -1)") == [("leg", "leg[]")]
 
 
-def test_composite_types_pass_between_releases(new_shard):
-    """Drivers keep the oids that they have learnt, and the last release may lead again."""
+def test_a_composite_type_of_an_older_release_keeps_its_oid(sample):
+    """Drivers keep the oids that they have learnt."""
     listing = "SELECT 'old'::regtype::oid"
-    with running_release("0.5.0"):
-        shard = new_shard().up(standbys=1)
+
+    def recipe(shard):
         shard.sql("CREATE TYPE old AS (n int)")
-    known = shard.sql(listing)
-    shard.run("cluster", "stop", "n2")
-    shard.run("cluster", "start", "n2")
-    shard.run("status", "--wait", "1min")
-    shard.run("switchover", "--to", "n2")
-    assert shard.sql(listing) == known
+        return shard.sql(listing)[0][0]
+
+    old = sample("0.5.0", recipe)
+    shard = old.start()
     shard.sql(LEGS)
     with_asyncpg(shard, lambda link: link.execute("INSERT INTO entries VALUES ($1)", LEG))
-    shard.run("status", "--wait", "1min")
-    shard.run("switchover", "--to", "n1")
-    found = "SELECT units_of(leg) FROM entries WHERE leg = ROW(7, ROW(100), ARRAY[ROW(1)::cash])::leg"
-    assert shard.sql(found) == [(100,)]
-    shard.sql("DROP FUNCTION units_of; DROP TABLE entries; DROP TYPE leg, cash")
-    shard.run("status", "--wait", "1min")
-    shard.run("switchover", "--to", "n2")
-    shard.sql(LEGS)
+    assert shard.sql(listing) == [(old.noted,)]

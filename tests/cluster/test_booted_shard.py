@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from harness import STEADY, Payments, eventually, position, running_release
+from harness import STEADY, Payments, eventually, position
 from test_second_repository import COUNT, complete, pay
 
 EXPIRE = ("backup", "expire", "--keep", 1, "--grace", "0s")
@@ -81,15 +81,17 @@ def test_a_pinned_backup_restores_with_its_pinned_log(lone_node, run_dir):
 
 
 @pytest.mark.parametrize("booted", [True, False])
-def test_disks_that_only_the_last_release_ran_on_pin_after_a_boot(new_shard, booted):
-    with running_release("0.5.0"):
-        shard = new_shard().up(standbys=0)
+def test_disks_that_only_0_5_0_ran_on_pin_after_a_boot(sample, booted):
+    def recipe(shard):
         own = shard.json("backup", "create")["id"]
         await_stored_count(shard, "n1")
-        shard.down()
+        return own
+
+    old = sample("0.5.0", recipe)
+    shard = old.install()
     if booted:
         os.utime(shard.dir / "n1/repository-tally", (1, 1))
     shard.run("cluster", "up")
     shard.run("backup", "create")
     shard.run(*EXPIRE)
-    assert (own in complete(shard)) == booted
+    assert (old.noted in complete(shard)) == booted

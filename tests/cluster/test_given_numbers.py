@@ -2,26 +2,31 @@
 
 import shutil
 
-from harness import eventually, running_release
+from harness import eventually
 
 DRAW = "SELECT nextval('{}') FROM generate_series(1, 3000)"
 
 
-def test_a_rollback_finds_the_numbers_in_the_last_releases_log(new_shard):
-    with running_release("0.4.0"):
-        shard = new_shard().up(standbys=0)
+def test_a_rollback_finds_the_numbers_in_the_log_of_0_4_0(sample):
+    def draw(shard):
+        return {name: [number for (number,) in shard.sql(DRAW.format(name))] for name in ("kept", "altered")}
+
+    def recipe(shard):
         shard.sql("CREATE SEQUENCE kept; CREATE SEQUENCE altered; SELECT setval('kept', 5000000000)")
         shard.run("restore-point", "good")
         shard.sql("ALTER SEQUENCE altered INCREMENT 2")
-        given = {name: set(shard.sql(DRAW.format(name))) for name in ("kept", "altered")}
+        given = draw(shard)
         shard.await_archive()
-        shard.run("cluster", "stop", "n1")
+        return given
+
+    old = sample("0.4.0", recipe)
+    shard = old.install()
     shutil.rmtree(shard.dir / "n1")
     shard.run("restore", "--to-name", "good", "--into", shard.dir / "n1")
     said = shard.run("rollback", "n1", "--yes").stdout
     shard.run("cluster", "start", "n1")
     shard.primary()
-    again = {name for name in given if given[name] & set(shard.sql(DRAW.format(name)))}
+    again = {name for name, numbers in draw(shard).items() if set(numbers) & set(old.noted[name])}
     assert again == ({"altered"} if "setval" in said else set())
 
 

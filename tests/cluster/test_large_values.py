@@ -4,7 +4,7 @@ import os
 
 import psycopg
 import pytest
-from harness import STEADY, eventually, running_release
+from harness import STEADY, eventually
 
 ROWS = 1000
 SETTINGS = [STEADY, "redo_time=200ms", "archive_interval=200ms"]
@@ -130,17 +130,16 @@ def test_a_restore_that_reuses_a_folder_keeps_its_values(new_shard):
     assert shard.sql(AUDIT.replace("receipts", "more")) == [(3 * ROWS, 0)]
 
 
-def test_values_of_the_last_release_give_their_pages_back_once_they_are_replaced(new_shard):
-    with running_release("0.4.0"):
-        shard = new_shard().up(settings=SETTINGS)
+def test_values_of_0_4_0_give_their_pages_back_once_they_are_replaced(sample):
+    def recipe(shard):
         shard.sql(CREATE)
         shard.await_replay()
         shard.run("backup", "create", "--from", "n2", "--checkpoint-spread", "1ms")
-    shard.run("cluster", "stop", "n2")
-    shard.run("cluster", "start", "n2")
+
+    shard = sample("0.4.0", recipe, standbys=2, settings=SETTINGS).start()
+    audit_everywhere(shard, 0)
     shard.sql(REPLACE.format("id % 2 = 0"))
     audit_everywhere(shard, ROWS // 2)
-    shard.run("switchover", "--to", "n2")
     shard.sql(REPLACE.format("true"))
     eventually("they are holes", lambda: hole_bytes(shard.dir / "n2/pages/000000.pages") > ROWS * 4096)
     audit_everywhere(shard, ROWS * 3 // 2)

@@ -5,32 +5,14 @@ import shutil
 
 import pytest
 from consumers import replication
-from harness import STEADY, connect, eventually, free_ports, running_release
+from harness import STEADY, connect, eventually, free_ports
 from test_forgotten_slots import SLOTS
 from test_slots import FILL, PUBLISHED, create_slot, of_slot
 
 DRAW = "SELECT nextval('ids') FROM generate_series(1, 1500)"
 
 
-@pytest.fixture
-def old(new_shard):
-    with running_release("0.5.0"):
-        return new_shard().up(standbys=0, settings=[STEADY])
-
-
-def mark_as_good(shard):
-    with running_release("0.5.0"):
-        shard.run("restore-point", "good")
-
-
-def upgrade(shard):
-    shard.run("cluster", "stop", "n1")
-    shard.run("cluster", "start", "n1")
-    shard.run("status", "--wait", "90s")
-
-
 def roll_back(shard):
-    shard.await_archive()
     shard.run("cluster", "stop", "n1")
     shutil.rmtree(shard.dir / "n1")
     shard.run("restore", "--to-name", "good", "--into", shard.dir / "n1")
@@ -40,16 +22,17 @@ def roll_back(shard):
     return said
 
 
-def test_log_names_a_table_that_was_rewritten(old):
-    old.sql(
-        "CREATE TABLE payments (id int PRIMARY KEY); CREATE TABLE fees (id int); CREATE TABLE tips (id int)"
-    )
-    for table in ("payments", "fees"):
-        old.sql(f"INSERT INTO {table} VALUES (1)")
-    old.sql("VACUUM FULL payments")
-    old.sql("ALTER TABLE payments ALTER id TYPE text")
-    old.sql("ALTER TABLE fees ALTER id TYPE text; ALTER TABLE tips ALTER id TYPE text")
-    upgrade(old)
+def test_log_names_a_table_that_was_rewritten(sample):
+    def recipe(old):
+        old.sql("""CREATE TABLE payments (id int PRIMARY KEY);
+            CREATE TABLE fees (id int); CREATE TABLE tips (id int)""")
+        for table in ("payments", "fees"):
+            old.sql(f"INSERT INTO {table} VALUES (1)")
+        old.sql("VACUUM FULL payments")
+        old.sql("ALTER TABLE payments ALTER id TYPE text")
+        old.sql("ALTER TABLE fees ALTER id TYPE text; ALTER TABLE tips ALTER id TYPE text")
+
+    old = sample("0.5.0", recipe, settings=[STEADY]).start()
     old.sql("VACUUM FULL payments")
     old.await_archive()
     writes = [write for commit in old.json("log") for write in commit["writes"]]
@@ -72,46 +55,53 @@ def test_log_names_a_table_that_was_rewritten(old):
     ],
     ids=["altered", "swapped"],
 )
-def test_a_rollback_passes_the_numbers_of_an_open_migration(old, steps):
-    old.sql("CREATE SEQUENCE ids; CREATE SEQUENCE other; CREATE TABLE filler (id int)")
-    with connect(old.conninfo()) as migration:
-        answers = [migration.execute(step) for step in steps]
-        given = set(answers[1])
-        old.sql("SELECT setval('other', 5000), setval('other', 7)")
-        for _ in range(3):
-            old.sql("INSERT INTO filler VALUES (1)")
-            old.await_archive()
-        mark_as_good(old)
-    upgrade(old)
+def test_a_rollback_passes_the_numbers_of_an_open_migration(sample, steps):
+    def recipe(old):
+        old.sql("CREATE SEQUENCE ids; CREATE SEQUENCE other; CREATE TABLE filler (id int)")
+        with connect(old.conninfo()) as migration:
+            answers = [migration.execute(step) for step in steps]
+            given = [number for (number,) in answers[1]]
+            old.sql("SELECT setval('other', 5000), setval('other', 7)")
+            for _ in range(3):
+                old.sql("INSERT INTO filler VALUES (1)")
+                old.await_archive()
+            old.run("restore-point", "good")
+        return given
+
+    stored = sample("0.5.0", recipe, settings=[STEADY])
+    old = stored.start()
+    old.await_archive()
     assert "setval" not in roll_back(old)
-    assert not given.intersection(old.sql(DRAW))
+    assert set(stored.noted).isdisjoint(number for (number,) in old.sql(DRAW))
     assert old.sql("SELECT nextval('other')") == [(8,)]
 
 
 @pytest.mark.parametrize("is_first", [True, False])
 @pytest.mark.parametrize("way", ["restore", "rollback"])
-def test_a_younger_slot_is_kept_as_lost(old, new_shard, way, is_first):
-    old.sql(f"{PUBLISHED}; CREATE TABLE names (name text PRIMARY KEY)")
-    brief = """SELECT pg_drop_replication_slot(slot_name)
-        FROM pg_create_logical_replication_slot('brief', 'pgoutput')"""
-    if not is_first:
+def test_a_younger_slot_is_kept_as_lost(sample, new_shard, way, is_first):
+    def recipe(old):
+        old.sql(f"{PUBLISHED}; CREATE TABLE names (name text PRIMARY KEY)")
+        brief = """SELECT pg_drop_replication_slot(slot_name)
+            FROM pg_create_logical_replication_slot('brief', 'pgoutput')"""
+        if not is_first:
+            old.sql(brief)
+        old.run("restore-point", "good")
+        create_slot(old)
         old.sql(brief)
-    mark_as_good(old)
-    create_slot(old)
-    old.sql(brief)
-    old.sql("INSERT INTO names VALUES ('row')")
-    old.await_archive()
-    shard = old
+        old.sql("INSERT INTO names VALUES ('row')")
+        old.await_archive()
+
+    stored = sample("0.5.0", recipe, settings=[STEADY])
     if way == "restore":
-        shard = new_shard("restored").up("--from-repo", old.dir / "repo", "--to-name", "good", standbys=0)
+        shard = new_shard("restored").up("--from-repo", stored.repo(), "--to-name", "good", standbys=0)
     else:
-        roll_back(old)
+        shard = stored.install()
+        roll_back(shard)
     assert shard.sql(SLOTS) == [("s", "history_changed")]
 
 
-def test_so_it_is_by_a_restore_if_all_slots_were_lost_already(new_shard):
-    with running_release("0.5.0"):
-        old = new_shard().up(standbys=0, settings=[STEADY, "slot_log_limit=1MiB"])
+def test_so_it_is_by_a_restore_if_all_slots_were_lost_already(sample, new_shard):
+    def recipe(old):
         old.sql(PUBLISHED)
         old.run("restore-point", "good")
         create_slot(old)
@@ -124,7 +114,9 @@ def test_so_it_is_by_a_restore_if_all_slots_were_lost_already(new_shard):
         eventually(
             "no pulse from before the restart is left", lambda: not any(each.exists() for each in earlier)
         )
-    restored = new_shard("restored").up("--from-repo", old.dir / "repo", "--to-name", "good", standbys=0)
+
+    stored = sample("0.5.0", recipe, settings=[STEADY, "slot_log_limit=1MiB"])
+    restored = new_shard("restored").up("--from-repo", stored.repo(), "--to-name", "good", standbys=0)
     assert restored.sql(SLOTS) == [("s", "history_changed")]
 
 
@@ -145,7 +137,7 @@ def test_a_temporary_slot_of_this_release_does_not_pass_for_such_a_one(steady_sh
     assert shard.sql(SLOTS) == []
 
 
-def test_salvage_doubts_a_key_that_came_and_went(old, folder):
+def test_salvage_doubts_a_key_that_came_and_went(sample, folder):
     def doubts(point):
         words = ("--into", point, "--work-dir", folder, "--port", free_ports(), "--json")
         done = old.run("salvage", "t", "--to-name", point, *words, check=False)
@@ -154,14 +146,16 @@ def test_salvage_doubts_a_key_that_came_and_went(old, folder):
         assert done.returncode == bool(found)
         return [doubt.split()[0] for doubt in found]
 
-    old.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)")
-    old.sql("CREATE TABLE cards AS TABLE t; CREATE TABLE other (id int)")
-    old.run("backup", "create")
-    mark_as_good(old)
-    old.sql("ALTER TABLE cards ADD CONSTRAINT brief FOREIGN KEY (id) REFERENCES t ON DELETE CASCADE")
-    old.sql("DELETE FROM t WHERE id = 1")
-    old.sql("ALTER TABLE cards DROP CONSTRAINT brief")
-    upgrade(old)
+    def recipe(old):
+        old.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)")
+        old.sql("CREATE TABLE cards AS TABLE t; CREATE TABLE other (id int)")
+        old.run("backup", "create")
+        old.run("restore-point", "good")
+        old.sql("ALTER TABLE cards ADD CONSTRAINT brief FOREIGN KEY (id) REFERENCES t ON DELETE CASCADE")
+        old.sql("DELETE FROM t WHERE id = 1")
+        old.sql("ALTER TABLE cards DROP CONSTRAINT brief")
+
+    old = sample("0.5.0", recipe, settings=[STEADY]).start()
     old.run("restore-point", "upgraded")
     for table in ("cards", "other") * 2:
         old.sql(f"ALTER TABLE {table} ALTER id SET DEFAULT 0")
@@ -170,7 +164,7 @@ def test_salvage_doubts_a_key_that_came_and_went(old, folder):
     assert doubts("upgraded") == []
 
 
-def test_salvage_doubts_a_key_that_the_mistake_itself_made(old, folder):
+def test_salvage_doubts_a_key_that_the_mistake_itself_made(sample, folder):
     def doubts(schema, commit):
         words = ("--into", schema, "--work-dir", folder, "--port", free_ports(), "--json")
         done = old.run("salvage", "t", "--before-commit", commit["lsn"], *words, check=False)
@@ -179,14 +173,16 @@ def test_salvage_doubts_a_key_that_the_mistake_itself_made(old, folder):
         assert done.returncode == bool(found)
         return [doubt.split()[0] for doubt in found]
 
-    old.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)")
-    old.sql("CREATE TABLE cards AS TABLE t")
-    old.run("backup", "create")
-    old.sql("DELETE FROM t WHERE id = 1")
-    old.sql("""ALTER TABLE cards ADD CONSTRAINT brief FOREIGN KEY (id) REFERENCES t
-        ON DELETE CASCADE NOT VALID;
-        DELETE FROM t WHERE id = 2; ALTER TABLE cards DROP CONSTRAINT brief""")
-    upgrade(old)
+    def recipe(old):
+        old.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)")
+        old.sql("CREATE TABLE cards AS TABLE t")
+        old.run("backup", "create")
+        old.sql("DELETE FROM t WHERE id = 1")
+        old.sql("""ALTER TABLE cards ADD CONSTRAINT brief FOREIGN KEY (id) REFERENCES t
+            ON DELETE CASCADE NOT VALID;
+            DELETE FROM t WHERE id = 2; ALTER TABLE cards DROP CONSTRAINT brief""")
+
+    old = sample("0.5.0", recipe, settings=[STEADY]).start()
     old.await_archive()
     plain, migration = old.json("log", "--table", "t", "--limit", 2)
     assert doubts("migrated", migration) == ["cards", "t"]

@@ -1,7 +1,7 @@
 """The changelog's steps find and mend what the bugs of 0.5.0 have stored."""
 
 import pytest
-from harness import connect, running_release
+from harness import connect
 from test_upgraded_definitions import state_after_retries, state_of
 
 DETACH = "ALTER TABLE entries DETACH PARTITION rest"
@@ -31,27 +31,19 @@ SPOILED_INDEXES = {
 }
 
 
-@pytest.fixture
-def old_node(new_shard):
-    with running_release("0.5.0"):
-        return new_shard().up(standbys=0)
+def test_a_siblings_rows_are_found_in_the_default_partition_and_moved(sample):
+    def recipe(old_node):
+        old_node.sql("""CREATE TABLE entries (id int PRIMARY KEY) PARTITION BY RANGE (id);
+            CREATE TABLE rest PARTITION OF entries DEFAULT""")
+        with connect(old_node.conninfo(), autocommit=True) as payer:
+            payer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            old_node.sql(
+                f"{DETACH}; CREATE TABLE low PARTITION OF entries FOR VALUES FROM (0) TO (9); {ATTACH}"
+            )
+            payer.execute("INSERT INTO entries VALUES (1), (2), (10); COMMIT")
+        old_node.sql("INSERT INTO entries VALUES (2)")
 
-
-def upgrade(shard):
-    shard.run("cluster", "stop", "n1")
-    shard.run("cluster", "start", "n1")
-    shard.primary()
-
-
-def test_a_siblings_rows_are_found_in_the_default_partition_and_moved(old_node):
-    old_node.sql("""CREATE TABLE entries (id int PRIMARY KEY) PARTITION BY RANGE (id);
-        CREATE TABLE rest PARTITION OF entries DEFAULT""")
-    with connect(old_node.conninfo(), autocommit=True) as payer:
-        payer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-        old_node.sql(f"{DETACH}; CREATE TABLE low PARTITION OF entries FOR VALUES FROM (0) TO (9); {ATTACH}")
-        payer.execute("INSERT INTO entries VALUES (1), (2), (10); COMMIT")
-    old_node.sql("INSERT INTO entries VALUES (2)")
-    upgrade(old_node)
+    old_node = sample("0.5.0", recipe).start()
     assert state_of(old_node, f"{DETACH}; {ATTACH}") == "23514"
     move = "WITH moved AS (DELETE FROM rest WHERE id < 9 RETURNING *) INSERT INTO entries TABLE moved"
     assert state_of(old_node, f"{DETACH}; {move}; {ATTACH}") == "23505"
@@ -61,12 +53,15 @@ def test_a_siblings_rows_are_found_in_the_default_partition_and_moved(old_node):
 
 
 @pytest.mark.parametrize("how", SPOILED_INDEXES)
-def test_reindex_mends_a_spoiled_index(old_node, how):
+def test_reindex_mends_a_spoiled_index(sample, how):
     schema, mishap, condition = SPOILED_INDEXES[how]
-    old_node.sql(schema)
-    old_node.sql(mishap)
-    assert state_of(old_node, "DELETE FROM t") == "XX001"
-    upgrade(old_node)
+
+    def recipe(old_node):
+        old_node.sql(schema)
+        old_node.sql(mishap)
+        assert state_of(old_node, "DELETE FROM t") == "XX001"
+
+    old_node = sample("0.5.0", recipe).start()
     assert state_after_retries(old_node, "REINDEX INDEX by_key") is None
     with connect(old_node.conninfo(), autocommit=True) as session:
         session.execute("SET enable_seqscan = off")
@@ -76,12 +71,14 @@ def test_reindex_mends_a_spoiled_index(old_node, how):
     assert state_after_retries(old_node, "DELETE FROM t") is None
 
 
-def test_a_partitioned_index_that_is_not_enforced_is_made_again(old_node):
-    old_node.sql("""CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF t DEFAULT;
-        CREATE UNIQUE INDEX once ON ONLY t (id)""")
-    old_node.sql("REINDEX INDEX CONCURRENTLY once")
-    old_node.sql("INSERT INTO t VALUES (1), (1)")
-    upgrade(old_node)
+def test_a_partitioned_index_that_is_not_enforced_is_made_again(sample):
+    def recipe(old_node):
+        old_node.sql("""CREATE TABLE t (id int) PARTITION BY LIST (id);
+            CREATE TABLE rest PARTITION OF t DEFAULT; CREATE UNIQUE INDEX once ON ONLY t (id)""")
+        old_node.sql("REINDEX INDEX CONCURRENTLY once")
+        old_node.sql("INSERT INTO t VALUES (1), (1)")
+
+    old_node = sample("0.5.0", recipe).start()
     assert old_node.sql("SELECT indisvalid FROM pg_index WHERE indexrelid = 'once'::regclass") == [(True,)]
     assert old_node.sql("SELECT inhrelid FROM pg_inherits WHERE inhparent = 'once'::regclass") == []
     again = "DROP INDEX once; CREATE UNIQUE INDEX once ON t (id)"

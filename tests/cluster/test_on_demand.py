@@ -1,11 +1,10 @@
 """A restore that serves while it fetches its pages, and a copy that fetches only what is read."""
 
 import shutil
-import subprocess
 
 import psycopg
 import pytest
-from harness import PATIENCE_S, STEADY, Payments, eventually, released_program
+from harness import STEADY, Payments, eventually
 from small_values import on_small_disk
 
 FILL = """CREATE TABLE accounts (id bigserial PRIMARY KEY, note text);
@@ -124,12 +123,3 @@ def test_a_read_only_copy_fetches_what_is_read_and_outlasts_its_repository(origi
     eventually("status says so", lambda: "cannot fetch" in " ".join(copy.status()["problems"]))
     away.rename(repo)
     assert copy.sql(ALL) == rows
-
-
-def test_the_last_release_refuses_a_folder_that_lacks_pages(original, lone_node, folder):
-    lone_node.run("restore", "--on-demand", "--into", folder / "data")
-    old = released_program("0.4.0")
-    command = [old, "serve", "--config", lone_node.dir / "n1.toml", "--set", f"data_dir={folder}/data"]
-    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
-    assert done.returncode == 1
-    assert "version 7" in done.stderr

@@ -1,6 +1,5 @@
 """Pins and marks hold what they should, and no more."""
 
-import harness
 from harness import Payments, Shard, eventually, position
 
 EXPIRE = ("backup", "expire", "--keep", 1, "--grace", "0s")
@@ -84,9 +83,9 @@ def test_a_mended_second_passes_verification(new_shard, folder):
     eventually("it passes", lambda: node.run(*verify, check=False).returncode == 0)
 
 
-def test_a_backup_that_the_last_release_expired_stays_gone(new_shard):
-    with harness.running_release("0.5.0"):
-        shard = ledger(new_shard)
+def test_a_backup_that_0_5_0_expired_stays_gone(sample, new_shard):
+    def recipe(shard):
+        shard.sql(Payments.TABLE)
         kept = back_up(shard)
         shard.run("backup", "keep", kept)
         newest = back_up(shard)
@@ -97,4 +96,7 @@ def test_a_backup_that_the_last_release_expired_stays_gone(new_shard):
         shard.run(*EXPIRE)
         reader.down()
         assert complete(shard) == [newest]
-    assert complete(shard) == [newest]
+        return newest
+
+    old = sample("0.5.0", recipe)
+    assert complete(old.install()) == [old.noted]

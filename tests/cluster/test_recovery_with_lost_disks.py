@@ -2,7 +2,6 @@
 
 import shutil
 
-import harness
 import pytest
 from harness import STEADY, eventually, sql
 from test_last_writes import PAID, PAY
@@ -38,25 +37,6 @@ def test_a_node_that_runs_on_an_empty_folder_stays_a_member(new_shard, names):
     done = shard.heard("recover-etcd")
     assert done.returncode == 0, done.stderr
     shard.await_state("n1", "standby")
-    assert shard.sql(PAID, node=shard.primary()) == paid
-
-
-def test_an_upgraded_node_makes_the_checks_beside_one_of_the_last_release(new_shard):
-    with harness.running_release("0.5.0"):
-        shard = new_shard().up(settings=[STEADY])
-    shard.sql(TABLE)
-    shard.await_archive()
-    await_copy_of_record(shard, "n1", '"sync_set":["n2","n3"]')
-    paid = shard.sql(PAY)
-    shard.run("cluster", "stop", "etcd")
-    crash(shard, "n3", "n2", "n1")
-    shutil.copy(shard.dir / "n1/shard.json", shard.dir / "n2")  # As if it had just read etcd.
-    restart_beside_an_empty_etcd(shard, ["n2", "n3"], emptied=["n3"])
-    with harness.running_release("0.5.0"):
-        shard.run("cluster", "start", "n1")
-    shard.await_state("n1", "catching_up")
-    done = shard.heard("recover-etcd")
-    assert done.returncode == 0, done.stderr
     assert shard.sql(PAID, node=shard.primary()) == paid
 
 

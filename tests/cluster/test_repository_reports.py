@@ -3,9 +3,9 @@
 import shutil
 
 import pytest
-from harness import STEADY, Payments, Shard, eventually, running_release, tideline
+from harness import STEADY, Shard, eventually, tideline
 from test_moved_shard import move
-from test_second_repository import await_second, complete, pay, second_of, secret
+from test_second_repository import await_second, second_of, secret
 
 
 def count_in(repository):
@@ -152,14 +152,3 @@ def test_an_encrypted_repository_has_no_plain_reports(new_shard, folder):
     told = shard.json("backup", "report")
     assert "FAILED" in told["text"]
     assert "statements" in told["standing_failures"][0]["check"]
-
-
-def test_the_expiry_of_a_release_that_knows_no_kept_backups_is_shut_out(lone_node):
-    lone_node.sql(Payments.TABLE)
-    kept = lone_node.json("backup", "create")["id"]
-    lone_node.run("backup", "keep", kept)
-    pay(lone_node, 1)
-    lone_node.run("backup", "create")
-    with running_release("0.4.0"):
-        tideline("backup", "expire", "--repo", lone_node.dir / "repo", "--keep", 1, check=False)
-    assert kept in complete(lone_node)

@@ -2,8 +2,7 @@
 
 import json
 
-import pytest
-from harness import eventually, running_release
+from harness import eventually
 
 SCHEMA = """CREATE TYPE side AS ENUM ('debit', 'credit');
 CREATE TABLE accounts (id int PRIMARY KEY, balance int, side side) PARTITION BY RANGE (id);
@@ -107,22 +106,3 @@ def test_the_cascades_of_a_table_without_a_primary_key_are_followed(new_shard):
     [(moment,)] = shard.sql("SELECT pg_current_wal_lsn()::text")
     shard.sql("DELETE FROM banks")
     assert stored(shard.json("salvage", "banks", "--to-lsn", moment)) == {"banks": 1, "payees": 1}
-
-
-@pytest.mark.parametrize("later", ["", "INSERT INTO accounts VALUES (1, 6, 'credit')"])
-def test_under_a_primary_of_the_last_release_a_written_row_is_doubtful(new_shard, later):
-    with running_release("0.5.0"):
-        shard = start(new_shard)
-    found = salvage_after(shard, DELETE + later)
-    prefix = "doubtful_" if later else ""
-    assert stored(found) == {f"{prefix}accounts": 1, f"{prefix}cards": 1}
-    assert any("came and went" in doubt for doubt in found["doubts"])
-
-    shard.await_archive()
-    mistake = shard.json("log", "--table", "low", "--limit", 1)[0]["lsn"]
-    done = shard.run(
-        "salvage", "accounts", "--before-commit", mistake, "--into", "again", "--json", check=False
-    )
-    assert done.returncode == 1
-    assert any("came and went" in doubt for doubt in json.loads(done.stdout)["doubts"])
-    assert [table["rows"] for table in json.loads(done.stdout)["tables"]] == [1, 1]

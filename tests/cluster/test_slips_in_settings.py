@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from harness import eventually, running_release, tideline
+from harness import eventually, tideline
 from real_shard import Machines
 
 NODES = ("n1", "n2", "n3")
@@ -25,12 +25,16 @@ def test_etcd_lies_beside_a_data_folder_that_has_a_final_slash(folder, spawn):
     assert not list(shard.data("n3").glob(".etcd*"))
 
 
-def test_etcd_moves_out_of_the_folder_in_which_the_last_release_put_it(folder, spawn, monkeypatch):
-    monkeypatch.setattr(Machines, "await_etcd", lambda *_: None)
-    with running_release("0.5.0"):
-        shard = start_with_a_final_slash_on_n3(folder, spawn)
-    assert (shard.data("n3") / ".etcd/member").exists()
+def put_etcd_where_0_5_0_did(shard):
+    for path in shard.data("n3").parent.glob("data.etcd*"):
+        path.rename(shard.data("n3") / path.name.removeprefix("data"))
+
+
+def test_etcd_moves_out_of_the_folder_in_which_0_5_0_put_it(folder, spawn):
+    shard = start_with_a_final_slash_on_n3(folder, spawn)
     shard.power_off("n3")
+    put_etcd_where_0_5_0_did(shard)
+    assert (shard.data("n3") / ".etcd/member").exists()
     shard.start("n3", "serve-etcd", "serve")
     eventually("the member is back", lambda: shard.started_in_etcd("n3") == 3)
     shard.await_state("n3", "standby")
@@ -40,11 +44,10 @@ def test_etcd_moves_out_of_the_folder_in_which_the_last_release_put_it(folder, s
     eventually("it has kept its data", lambda: shard.started_in_etcd("n3") == 3)
 
 
-def test_the_data_of_a_running_etcd_is_not_moved(folder, spawn, monkeypatch):
-    monkeypatch.setattr(Machines, "await_etcd", lambda *_: None)
-    with running_release("0.5.0"):
-        shard = start_with_a_final_slash_on_n3(folder, spawn)
-    eventually("its etcd runs", lambda: list(shard.data("n3").glob(".etcd/member/wal/*.wal")))
+def test_the_data_of_a_running_etcd_is_not_moved(folder, spawn):
+    shard = start_with_a_final_slash_on_n3(folder, spawn)
+    shard.processes["n3", "serve-etcd"].send_signal(signal.SIGSTOP)  # It keeps its lock, and misses no file.
+    put_etcd_where_0_5_0_did(shard)
     second = tideline("serve-etcd", "--config", shard.home / "n3/etc/node.toml", check=False)
     assert second.returncode != 0 and "another process holds" in second.stderr
     assert (shard.data("n3") / ".etcd/member").exists()

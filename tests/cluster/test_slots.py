@@ -28,7 +28,6 @@ from harness import (
     eventually,
     position,
     require_tool,
-    running_release,
     sql,
 )
 from postgres import postgres_program
@@ -492,34 +491,3 @@ def test_slots_outlive_etcd(steady_shard):
     shard.run("recover-etcd")
     shard.run("status", "--wait", "90s")
     assert first_transaction(shard.conninfo()) == [1]
-
-
-def test_new_kinds_of_object_wait_for_the_upgrade_and_end_the_way_back(new_shard):
-    with running_release("0.4.0"):
-        shard = new_shard().up(settings=[STEADY])
-    for name in ("n2", "n3"):
-        shard.run("cluster", "stop", name)
-        shard.run("cluster", "start", name)
-        shard.await_state(name, "standby")
-    shard.run("switchover", "--to", "n2")
-    slot = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')"
-    columns = ("int[]", "time", "inet", "bit", "jsonb UNIQUE", "int GENERATED ALWAYS AS (1) STORED")
-    tables = [f"CREATE TABLE newer (c {column})" for column in columns]
-    for statement in (slot, "CREATE PUBLICATION feed", "CREATE ROLE feeder REPLICATION", *tables):
-        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=r"n1 runs 0\.4\.0"):
-            shard.sql(statement)
-    shard.run("cluster", "stop", "n1")
-    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="n1 does not answer"):
-        shard.sql(slot)
-    shard.run("cluster", "start", "n1")
-    shard.await_state("n1", "standby")
-    shard.sql(slot, node="n1")
-
-    shard.run("cluster", "stop", "n1")
-    shutil.rmtree(shard.dir / "n1")  # The old release would refuse this folder anyway.
-    with running_release("0.4.0"):
-        shard.run("cluster", "start", "n1", check=False)
-    eventually("it says why it stays out", lambda: "upgrade this program" in shard.reason("n1"))
-    with pytest.raises(psycopg.OperationalError):
-        shard.sql("SELECT 1", node="n1")
-    shard.sql("CREATE PUBLICATION feed")

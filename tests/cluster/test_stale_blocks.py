@@ -2,7 +2,6 @@
 
 import psycopg
 import pytest
-from harness import running_release
 from stale_blocks import lose_a_block, read_order, start_again
 
 
@@ -15,11 +14,10 @@ def test_a_stale_block_is_refused_though_recovery_edits_its_page(new_shard):
         read_order(conninfo, key)
 
 
-def test_so_it_is_behind_an_edit_of_the_last_release(new_shard):
-    with running_release("0.5.0"):
-        shard = new_shard().up(standbys=0, settings=["redo_time=2s"])
-        conninfo = shard.conninfo()
-        key = lose_a_block(shard)
+def test_so_it_is_behind_an_edit_of_0_5_0(sample):
+    old = sample("0.5.0", lose_a_block, settings=["redo_time=2s"])
+    shard = old.install()
     start_again(shard)
     with pytest.raises(psycopg.Error):
-        read_order(conninfo, key)
+        read_order(shard.conninfo(), old.noted)
+    assert "damaged" in (shard.dir / "n1.log").read_text()

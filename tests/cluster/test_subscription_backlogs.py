@@ -1,7 +1,9 @@
 """Changes bear the names and identities of their time, which need not be those of the subscription."""
 
+import contextlib
+
 import pytest
-from harness import connect, eventually, running_release, sql
+from harness import connect, eventually, sql
 
 from tests.cluster import test_subscription_set_ups
 from tests.cluster.test_subscription_set_ups import PLAIN, on_both, outcome, subscribe
@@ -53,20 +55,23 @@ def test_a_table_that_was_attached_before_the_first_copy_is_not_doubled(lone_nod
     assert lone_node.sql("SELECT id FROM t") == [(1,)]
 
 
-def test_nor_is_it_if_the_last_release_made_that_copy(new_shard, source):
-    with running_release("0.5.0"):
-        shard = new_shard().up(standbys=0)
+def test_nor_is_it_if_0_5_0_made_that_copy(sample):
+    def recipe(shard, publisher):
+        source = publisher.conninfo()
         subscribe(shard, source, f"{BY_DAY}; CREATE TABLE u (id int)", VIA_ROOT, "WITH (enabled = false)")
         on_both(shard, source, "CREATE TABLE t2 (LIKE t1)")
         sql(source, "INSERT INTO t2 VALUES (1, 2)")
         on_both(shard, source, ATTACH)
-        obstacle = connect(shard.conninfo())
-        obstacle.execute("LOCK u")
-        shard.sql("ALTER SUBSCRIPTION s ENABLE")
-        eventually("one table is copied", lambda: shard.sql("TABLE t"))
-        shard.kill("n1")
-    shard.run("cluster", "up")
-    obstacle.close()
+        with contextlib.closing(connect(shard.conninfo())) as obstacle:
+            obstacle.execute("LOCK u")
+            shard.sql("ALTER SUBSCRIPTION s ENABLE")
+            eventually("one table is copied", lambda: shard.sql("TABLE t"))
+            shard.sql("ALTER SUBSCRIPTION s DISABLE")  # The publisher's port will be another test's.
+            shard.kill("n1")
+
+    old = sample("0.5.0", recipe, shards=("shard", "publisher"))
+    shard, source = old.start(), old.start("publisher").conninfo()
+    shard.sql(f"ALTER SUBSCRIPTION s CONNECTION $${source}$$; ALTER SUBSCRIPTION s ENABLE")
     result = outcome(shard, source)
     assert shard.sql("SELECT id FROM t") == [(1,)]
     assert "may have brought already" in result

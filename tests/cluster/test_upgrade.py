@@ -1,6 +1,7 @@
-"""Replacing the program's file, and a rolling upgrade from the last releases. See scripts/released.sh."""
+"""Replacing the program's file, and a rolling upgrade from the last release. See scripts/released.sh."""
 
 import fcntl
+import json
 import random
 import shutil
 import subprocess
@@ -8,6 +9,7 @@ import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import harness
@@ -15,6 +17,7 @@ import psycopg
 import pytest
 from harness import STEADY, Payments, connect, eventually, position, running_release, sql
 
+LAST_RELEASE = "0.6.0"
 ACCOUNTS = f"""
 CREATE TABLE accounts (id int PRIMARY KEY, balance bigint NOT NULL);
 INSERT INTO accounts SELECT n, 0 FROM generate_series(0, 19999) AS n;
@@ -84,49 +87,21 @@ def load(jobs):
         run.result()
 
 
-OF_NEW_TYPES = [  # 0.4.0 would panic at reading any of these.
-    "CREATE VIEW hours AS SELECT '9:00'::time",
-    "CREATE VIEW positions AS SELECT ARRAY['0/0'::pg_lsn]",
-    "CREATE TABLE outbox (writer xid8)",
-]
+def await_new_level(shard):
+    eventually("the level rises by itself", lambda: shard.status()["feature_level"] == "0.7")
 
 
-def has_frames(shard):
-    def is_framed(path):
-        with path.open("rb") as stored:
-            return stored.read(9) == b"TLOBJECT\2"
-
-    return any(map(is_framed, [*shard.dir.glob("repo/log/*/*/*"), *shard.dir.glob("repo/backups/*/pages/*")]))
+def restart(shard, name):
+    shard.run("cluster", "stop", name)
+    shard.run("cluster", "start", name)
+    shard.run("status", "--wait", "90s")
 
 
-def lead_beside_0_4_0(shard, upgraded):
-    shard.run("restore-point", "mixed")
-    for name in shard.standbys():
-        refusal = shard.heard("rollback", name, "--to-name", "mixed", "--dry-run")
-        assert "runs 0.4.0; upgrade it" in refusal.stderr
-    shard.run("switchover", "--to", upgraded)
-    assert "runs 0.4.0; upgrade it" in shard.heard("node", "finish-upgrade").stderr
-    for text in OF_NEW_TYPES:
-        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="must first run"):
-            shard.sql(text)
-
-
-def finish_upgrade_from_0_4_0(shard):
-    assert not has_frames(shard)
-    keep = ("backup", "keep", shard.json("backup", "list")[-1]["id"])
-    assert "finish-upgrade" in shard.refusal(*keep)
-    shard.run("node", "finish-upgrade")
-    shard.run(*keep)
-    eventually("a chunk has frames", lambda: has_frames(shard))
-
-
-@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
-def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, release):
-    with running_release(release):
+def test_either_version_leads_the_other_and_nothing_is_lost(new_shard):
+    with running_release(LAST_RELEASE):
         shard = new_shard().up(settings=["redo_time=1s"])
         shard.sql(ACCOUNTS)
-        if release == "0.5.0":
-            shard.sql(RECEIPTS)
+        shard.sql(RECEIPTS)
         shard.run("backup", "create", "--checkpoint-spread", "1ms")
     anywhere = shard.conninfo()
     jobs = [(transfer, anywhere)] * 3 + [(audit, shard.conninfo(name)) for name in ("n1", "n2", "n3")]
@@ -147,10 +122,7 @@ def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, release):
 
         settle()
         upgrade("n2")
-        if release == "0.4.0":
-            lead_beside_0_4_0(shard, "n2")
-        else:
-            shard.run("switchover", "--to", "n2")
+        shard.run("switchover", "--to", "n2")
         settle()
         for name in ("n3", "n2"):
             shard.run("switchover", "--to", name)
@@ -160,21 +132,120 @@ def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, release):
         shard.run("cluster", "start", "n2")
         settle()
         upgrade("n1")
+        assert shard.status()["feature_level"] == "0.6"
         upgrade("n3")
-        if release == "0.4.0":
-            finish_upgrade_from_0_4_0(shard)
+        await_new_level(shard)
+        settle()
+        shard.run("node", "finish-upgrade")  # Scripts that follow the manual of 0.6.0 may still say this.
 
     payments.check(anywhere)
     shard.await_archive()
     copy = new_shard("copy").up("--from-repo", shard.dir / "repo", standbys=0)
     assert copy.sql(AUDIT) == sql(anywhere, AUDIT)
     payments.check(copy.conninfo())
-    if release == "0.5.0":
-        assert copy.sql(WRONG_RECEIPTS) == sql(anywhere, WRONG_RECEIPTS) == []
+    assert copy.sql(WRONG_RECEIPTS) == sql(anywhere, WRONG_RECEIPTS) == []
+
+
+def test_machines_with_their_own_etcd_upgrade_one_by_one_through_crashes(request):
+    """Only such a shard gives notices, which each release must take from the other."""
+    with running_release(LAST_RELEASE):
+        shard = request.getfixturevalue("machines")
+    shard.sql(Payments.TABLE)
+
+    with Payments(shard.conninfo()) as payments:
+        for name in ("n2", "n1", "n3"):
+            if shard.primary() != name:
+                shard.run("switchover", "--to", name)
+                shard.run("status", "--wait", "90s")
+            shard.processes[name, "serve"].kill()
+            shard.processes[name, "serve"].wait()
+            shard.primary(other_than=name)
+            payments.await_more()
+            shard.start(name, "serve")
+            shard.run("status", "--wait", "90s")
+            shard.run("switchover", "--to", name)
+            shard.run("status", "--wait", "90s")
+            payments.await_more()
+    await_new_level(shard)
+    payments.check(shard.conninfo())
+    shard.run("compare")
+
+
+def test_the_way_back_stays_open_until_every_member_runs_this_release(new_shard):
+    with running_release(LAST_RELEASE):
+        shard = new_shard().up(settings=[STEADY])
+    shard.sql(Payments.TABLE)
+    for name in ("n2", "n3"):
+        restart(shard, name)
+    shard.run("switchover", "--to", "n2")
+    shard.run("cluster", "stop", "n1")
+    shard.await_sync_set("n3")
+    assert shard.status()["feature_level"] == "0.6"
+    assert "and answers; waiting for n1\n" in shard.run("status").stdout
+    with running_release(LAST_RELEASE):
+        shard.run("cluster", "start", "n1")
+        shard.run("status", "--wait", "90s")
+        shard.run("node", "finish-upgrade")
+
+    restart(shard, "n1")
+    await_new_level(shard)
+    assert "Upgrade" not in shard.run("status").stdout
+    shard.run("cluster", "stop", "n1")
+    shutil.rmtree(shard.dir / "n1")  # So only the record can keep it out.
+    with running_release(LAST_RELEASE):
+        assert "upgrade this program" in shard.run("status", check=False).stdout
+        shard.run("cluster", "start", "n1", check=False)
+    eventually("it says why it stays out", lambda: "upgrade this program" in shard.reason("n1"))
+    with pytest.raises(psycopg.OperationalError):
+        shard.sql("SELECT 1", node="n1")
+
+
+def test_the_first_new_primary_finishes_an_upgrade_from_0_4_0(sample):
+    """Until then the last release holds features back, and would again whenever it leads."""
+    schema = "CREATE TABLE payments (id int); CREATE ROLE migrator"
+    shard = sample("0.4.0", schema, standbys=2, settings=[STEADY]).install()
+    with running_release(LAST_RELEASE):
+        shard.run("cluster", "up")
+        keep = ("backup", "keep", shard.json("backup", "create")["id"])
+        assert "finish-upgrade" in shard.refusal(*keep)
+    old, new = shard.primary(), shard.standbys()[0]
+    restart(shard, new)
+    for name in (new, old):
+        shard.run("switchover", "--to", name)
+        shard.run("status", "--wait", "90s")
+    with running_release(LAST_RELEASE):
+        shard.run(*keep)
+    shard.sql("GRANT ALL ON payments TO migrator")
+    assert shard.sql("SELECT has_table_privilege('migrator', 'payments', 'TRIGGER')") == [(True,)]
+
+
+def test_no_command_asks_a_node_of_an_earlier_release(lone_node):
+    host, port = lone_node.node("n1")["admin_address"].split(":")
+    lone_node.run("cluster", "stop", "n1")
+    asked = set()
+
+    class OldNode(BaseHTTPRequestHandler):
+        def do_POST(self):
+            asked.add(self.path)
+            self.rfile.read(int(self.headers["Content-Length"]))
+            body = json.dumps({"result": {"name": "n1", "state": "primary", "version": "0.5.0"}}) + "\n"
+            self.send_response(200)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body.encode())
+
+    with ThreadingHTTPServer((host, int(port)), OldNode) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            said = harness.Shard("--config", lone_node.dir / "n1.toml").refusal("restore-point", "good")
+        finally:
+            server.shutdown()
+    assert "it runs 0.5.0; upgrade every node to 0.6.0 first" in said
+    assert asked == {"/v1/status"}
 
 
 def test_the_old_version_reads_the_schema_that_the_new_one_writes(new_shard):
-    with running_release("0.4.0"):
+    with running_release(LAST_RELEASE):
         shard = new_shard().up()
         shard.sql(
             "CREATE TABLE t (id int PRIMARY KEY, a int NOT NULL, b int); INSERT INTO t VALUES (1, 2, 3)"
@@ -236,9 +307,8 @@ def test_nodes_and_commands_outlive_their_programs_file(folder, new_shard, monke
     payments.check(shard.conninfo())
 
 
-@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
-def test_either_version_deletes_archived_log_under_the_other(new_shard, release):
-    with running_release(release):
+def test_either_version_deletes_archived_log_under_the_other(new_shard):
+    with running_release(LAST_RELEASE):
         shard = new_shard().up(standbys=1, settings=[STEADY, "redo_time=200ms"])
         shard.sql("CREATE TABLE receipts (body bytea)")
     shard.run("cluster", "stop", "n2")
@@ -259,15 +329,3 @@ def test_either_version_deletes_archived_log_under_the_other(new_shard, release)
     deletes_log_under("n1")
     shard.run("switchover", "--to", "n2")
     deletes_log_under("n2")
-
-
-@pytest.mark.parametrize("release", ["0.2.1", "0.4.0"])
-def test_a_release_without_frames_refuses_a_present_backup(lone_node, folder, release):
-    lone_node.sql(ACCOUNTS)
-    backup = lone_node.json("backup", "create")["id"]
-    lone_node.down()
-    restore = ("restore", "--repo", lone_node.dir / "repo", "--into", folder / "data")
-    with running_release(release):
-        for choice in ([], ["--backup", backup]):
-            done = harness.tideline(*restore, *choice, check=False)
-            assert done.returncode == 1 and "version" in done.stderr, done

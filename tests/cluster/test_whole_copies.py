@@ -1,7 +1,5 @@
 """No command leaves a single copy of the pages, unless a flag says so."""
 
-import signal
-
 import harness
 from harness import Payments, eventually
 
@@ -15,39 +13,6 @@ def test_the_last_standby_goes_only_with_the_flag(new_shard):
     assert "--accept-one-copy" in shard.refusal("node", "remove", "n2")
     shard.run("node", "remove", "n2", "--accept-one-copy")
     shard.sql(Payments.TABLE)
-
-
-def test_the_command_guards_nodes_of_the_last_release(new_shard):
-    with harness.running_release("0.5.0"):
-        shard = new_shard().up(settings=[harness.STEADY])
-    shard.sql(Payments.TABLE)
-    shard.await_replay()
-    shard.run("resync", "n2")
-    shard.await_state("n2", "standby")
-    shard.await_sync_set("n2", "n3")
-    shard.kill("n3")
-    for command in ("node remove n2", "node bar n2", "node replace n2 n2", "resync n2"):
-        assert "all the data" in shard.refusal(*command.split())
-    shard.run("node", "remove", "n3")
-    shard.run("node", "remove", "n2", "--accept-one-copy")
-
-
-def test_a_command_counts_no_standby_of_the_last_release_that_another_takes_away(new_shard):
-    with harness.running_release("0.5.0"):
-        shard = new_shard().up(settings=[harness.STEADY])
-    shard.sql(Payments.TABLE)
-    shard.await_sync_set("n2", "n3")
-    # To the others, a command that ends here looks like one that is about to ask.
-    halted = shard.run(
-        "node", "bar", "n3", env={"TIDELINE_FAULTS": "command.copies_counted=crash"}, check=False
-    )
-    assert halted.returncode == -signal.SIGKILL
-    for command in ("node remove n2", "node bar n2", "resync n2"):
-        assert "another command" in shard.refusal(*command.split())
-    shard.run("node", "bar", "n3")
-    shard.run("node", "unbar", "n3")
-    shard.await_sync_set("n2", "n3")
-    shard.run("node", "remove", "n2")
 
 
 def test_a_node_that_has_yet_to_copy_the_data_is_no_copy(new_shard, spawn):

@@ -1,6 +1,6 @@
 """Every character's cases and classes, and the rule of a shard that an older release made."""
 
-from harness import running_release, sql
+from harness import sql
 
 CLASSES = ["alnum", "alpha", "blank", "cntrl", "digit", "graph", "lower", "print", "punct", "space", "upper"]
 
@@ -23,14 +23,10 @@ def test_every_character_is_as_in_postgresql(lone_node, postgres):
     assert compared > 15_000
 
 
-def test_an_old_shard_and_its_restore_keep_their_rule(new_shard):
-    with running_release("0.4.0"):
-        shard = new_shard().up(standbys=0)
-        shard.sql("CREATE TABLE payees (name text); CREATE UNIQUE INDEX ON payees (lower(name))")
-        shard.sql("INSERT INTO payees VALUES ('MÜLLER'), ('Müller')")
-    shard.run("cluster", "stop", "n1")
-    shard.run("cluster", "start", "n1")
-    shard.run("status", "--wait", "90s")
+def test_an_old_shard_and_its_restore_keep_their_rule(sample, new_shard):
+    payees = """CREATE TABLE payees (name text); CREATE UNIQUE INDEX ON payees (lower(name));
+        INSERT INTO payees VALUES ('MÜLLER'), ('Müller')"""
+    shard = sample("0.4.0", payees).start()
     shard.run("backup", "create")
     copy = new_shard("copy").up("--from-repo", shard.dir / "repo", standbys=0)
     for each in (shard, copy):

@@ -13,16 +13,6 @@ from tests.cluster.test_one_repository_behind import await_stored_counts
 from tests.cluster.test_repository_reports import copy_of_stopped
 
 
-@known_issue("0.5.0 says that it has released a backup that 0.6.0 keeps, but that stays kept")
-def test_the_last_release_releases_a_kept_backup_or_refuses(lone_node):
-    kept = lone_node.json("backup", "create")["id"]
-    lone_node.run("backup", "keep", kept)
-    with harness.running_release("0.5.0"):
-        release = lone_node.run("backup", "keep", kept, "--release", check=False)
-    with shows_the_bug():
-        assert release.returncode != 0 or "kept by hand" not in lone_node.run("backup", "list").stdout
-
-
 @known_issue("a restore that can reach only an old copy of the repository succeeds without the later commits")
 def test_a_restore_with_nothing_but_an_old_copy_knows_what_it_lacks(lone_node, folder):
     lone_node.await_archive()

@@ -3,7 +3,6 @@
 import subprocess
 
 import pytest
-from harness import running_release
 from known_issues import known_issue, shows_the_bug
 from postgres import postgres_program
 
@@ -27,14 +26,10 @@ def test_an_old_use_of_a_domain_over_an_enum_loads(stored_node, postgres, use):
 
 
 @known_issue("a view of 0.4.0 that groups by a domain's cast but shows its column does not load")
-def test_an_old_view_that_groups_by_a_domains_cast_loads(new_shard):
-    with running_release("0.4.0"):
-        shard = new_shard().up(standbys=0)
-        shard.sql("""CREATE DOMAIN cents AS bigint; CREATE TABLE payments (amount cents);
-            CREATE VIEW amounts AS SELECT amount FROM payments GROUP BY amount::bigint""")
-        shard.run("cluster", "stop", "n1")
-    shard.run("cluster", "start", "n1")
-    shard.primary()
+def test_an_old_view_that_groups_by_a_domains_cast_loads(sample):
+    schema = """CREATE DOMAIN cents AS bigint; CREATE TABLE payments (amount cents);
+        CREATE VIEW amounts AS SELECT amount FROM payments GROUP BY amount::bigint"""
+    shard = sample("0.4.0", schema).start()
     error = error_of_reloading(shard, "amounts")
     assert not error or "42803" in error, error
     with shows_the_bug():

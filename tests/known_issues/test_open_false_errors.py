@@ -4,7 +4,6 @@ import asyncio
 
 import asyncpg
 import psycopg
-from harness import running_release
 from known_issues import known_issue, shows_the_bug
 
 
@@ -24,13 +23,9 @@ def asyncpg_outcome(shard, statement, *arguments):
 
 
 @known_issue("a composite type of 0.5.0 keeps its oid, which does not fit asyncpg's signed number")
-def test_asyncpg_sends_a_nested_row_of_the_last_release(new_shard):
-    with running_release("0.5.0"):
-        shard = new_shard().up(standbys=0)
-        shard.sql("CREATE TYPE cash AS (units int); CREATE TYPE leg AS (account int, moved cash)")
-        shard.run("cluster", "stop", "n1")
-    shard.run("cluster", "start", "n1")
-    shard.primary()
+def test_asyncpg_sends_a_nested_row_of_0_5_0(sample):
+    types = "CREATE TYPE cash AS (units int); CREATE TYPE leg AS (account int, moved cash)"
+    shard = sample("0.5.0", types).start()
     account = asyncpg_outcome(shard, "SELECT ($1::leg).account", (7, (100,)))
     with shows_the_bug():
         assert account == 7
