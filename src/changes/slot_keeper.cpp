@@ -207,7 +207,6 @@ Result<Slot> SlotKeeper::create(Slot wanted) {
 Result<Slot> SlotKeeper::store_new(Slot wanted) {
   txn::Transaction transaction(database_);
   transaction.begin();
-  TRY(tenure_.require_upgraded_shard(transaction));
   // After `restart` was chosen, so that no transaction that commits later has a change before that.
   wanted.confirmed = TRY(transaction.latest_snapshot()).position();
   (void)TRY(transaction.commit());

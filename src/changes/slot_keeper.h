@@ -38,7 +38,6 @@ class SlotKeeper {
     Timeline timeline;
     std::uint64_t lossy_timeline = 0;  // Saved log of earlier timelines may have been given up.
     std::uint64_t log_limit = UINT64_MAX;
-    std::function<Result<>(txn::Transaction&)> require_upgraded_shard;
     std::function<Result<>(Instant deadline, const std::stop_token&)> confirm_role;
     FindArchiveStart find_archive_start;  // Optional.
   };

@@ -196,16 +196,6 @@ Result<> unpin(const BackupFlags& flags) {
   return {};
 }
 
-Result<> require_finished_upgrade(const ShardChoice& shard) {
-  const std::optional<ShardRecord> record = TRY(ShardLink::open(shard)).survey().record;
-  if (!record)
-    return fail(ErrorCode::kUnavailable, "the shard does not answer; start it, or name its --repo");
-  if (record->upgraded) return {};
-  return fail(ErrorCode::kConflict,
-              "a node of 0.4.0 would still expire a kept backup; upgrade all nodes, and run `tideline node "
-              "finish-upgrade`");
-}
-
 Result<> keep(const BackupFlags& flags) {
   const Config config = TRY(flags.repo.load());
   const std::string& id = flags.request.id;
@@ -225,7 +215,6 @@ Result<> keep(const BackupFlags& flags) {
       fmt::print("The second repository keeps it until you repeat this with --second.\n");
     return {};
   }
-  if (flags.repo.url.empty()) TRY(require_finished_upgrade(flags.repo.shard));
   const BackupInfo backup = TRY(repo::keep_backup(*repository, id, interruption()));
   fmt::print("Backup {} is kept until you release it. Once the later log has expired, it restores to {}.\n",
              id, backup.end);

@@ -1,7 +1,6 @@
 // `tideline node ...`. In a local shard these also start and stop the process.
 #include "cli/commands.h"
 #include "cli/failover.h"
-#include "cli/older_nodes.h"
 #include "cli/output.h"
 #include "cli/own_etcd.h"
 #include "cli/shard_kit.h"
@@ -159,12 +158,8 @@ class Membership {
     const Survey survey = link_.survey();
     TRY(survey.require_member(name));
     const Member asked = TRY(best_to_ask(survey));
-    const auto bar = [&]() -> Result<> {
-      TRY(link_.call(asked, "member.bar",
-                     {{"name", name}, {"barred", barred}, {"accept_one_copy", flags_.accept_one_copy}}));
-      return {};
-    };
-    TRY(!barred || flags_.accept_one_copy ? bar() : guard_older_nodes(link_, survey, asked.name, name, bar));
+    TRY(link_.call(asked, "member.bar",
+                   {{"name", name}, {"barred", barred}, {"accept_one_copy", flags_.accept_one_copy}}));
     fmt::print("{} {}.\n", name, barred ? "will neither lead nor save writes" : "may lead and save writes");
     return {};
   }
@@ -321,12 +316,8 @@ class Membership {
   Result<> release(const std::string& name) {
     const Survey survey = link_.survey();
     const Member asked = TRY(best_to_ask(survey));
-    const auto remove = [&]() -> Result<> {
-      TRY(link_.call_with_progress(asked, "member.remove",
-                                   {{"name", name}, {"accept_one_copy", flags_.accept_one_copy}}));
-      return {};
-    };
-    TRY(flags_.accept_one_copy ? remove() : guard_older_nodes(link_, survey, asked.name, name, remove));
+    TRY(link_.call_with_progress(asked, "member.remove",
+                                 {{"name", name}, {"accept_one_copy", flags_.accept_one_copy}}));
     TRY(remember_members(flags_.shard, link_));
     const auto& local = link_.local();
     if (!local || !local->check_node(name)) {
@@ -346,12 +337,12 @@ class Membership {
   ShardKit kit_;
 };
 
+// Only a primary of 0.6.0 has anything to do, and only in a shard that 0.4.0 or earlier founded.
 Result<> finish_upgrade(const Flags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
   const Survey survey = link.survey();
   TRY(link.call_with_progress(TRY(survey.require_primary())->member, "finish-upgrade"));
-  fmt::print(
-      "The upgrade is finished. Nodes and tools of 0.4.0 now refuse this shard and its new backups.\n");
+  fmt::print("Nothing is left to do. An upgrade finishes by itself once every node runs the new release.\n");
   return {};
 }
 
@@ -399,7 +390,7 @@ void add_member_commands(Command program) {
       .flag("--accept-one-copy", flags.accept_one_copy, one_copy_help)
       .shard(flags.shard)
       .run(runs(&Membership::replace));
-  node.add("finish-upgrade", "Once all nodes are upgraded, end the way back and use the new formats",
+  node.add("finish-upgrade", "No longer needed: an upgrade finishes by itself",
            {"tideline node finish-upgrade"})
       .shard(flags.shard)
       .run([&flags] { return finish_upgrade(flags); });

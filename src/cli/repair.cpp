@@ -1,6 +1,5 @@
 // By hand, what a node does at its start, and what that threw away.
 #include "cli/commands.h"
-#include "cli/older_nodes.h"
 #include "cli/output.h"
 #include "cli/shard_link.h"
 #include "node/admin/routes.h"
@@ -75,11 +74,8 @@ Result<> resync_node(const Flags& flags) {
     return fail(ErrorCode::kInvalid, "{} has no other node to copy from. If it is damaged, {}", flags.node,
                 way_to_repair(flags.node, 1));
   }
-  Json rejoin;
-  TRY(guard_resync_of_older_node(link, survey, flags.node, [&]() -> Result<> {
-    rejoin = TRY(link.call_with_progress(TRY(survey.require_answering(flags.node))->member, "resync"));
-    return {};
-  }));
+  const Json rejoin =
+      TRY(link.call_with_progress(TRY(survey.require_answering(flags.node))->member, "resync"));
   if (flags.json) {
     print_json(rejoin);
   } else {

@@ -3,7 +3,6 @@
 
 #include "cli/commands.h"
 #include "cli/failover.h"
-#include "cli/older_nodes.h"
 #include "cli/output.h"
 #include "cli/shard_kit.h"
 #include "cli/shard_link.h"
@@ -91,11 +90,8 @@ Result<> set_paused(const Flags& flags, bool paused) {
 Result<> recover_etcd(const Flags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
   const Survey all{.nodes = link.roll_call()};
-  // The members are taken from the node that is asked, so it must have the newest copy. It also makes the
-  // checks, of which an older release has fewer.
-  const auto node = std::ranges::max_element(all.nodes, {}, [](const NodeView& each) {
-    return std::pair(each.remembered_generation(), !is_older(each));
-  });
+  // The members are taken from the node that is asked, so it must have the newest copy.
+  const auto node = std::ranges::max_element(all.nodes, {}, &NodeView::remembered_generation);
   if (node == all.nodes.end() || !node->answers()) {
     return fail(ErrorCode::kUnavailable,
                 "no node answers; start the nodes, since the record is rebuilt from them");
@@ -116,7 +112,6 @@ Result<> recover_etcd(const Flags& flags) {
   arguments["emptied"] = emptied;
   for (const std::string& name : emptied) {
     const NodeView& empty = *TRY(all.require_member(name));
-    if (is_older(empty)) continue;
     const Json mark = TRY(link.call(empty.member, "member.mark", {{"shard_id", newest.id}}));
     arguments["marks_of_emptied"][name] = mark.at("epoch");
   }

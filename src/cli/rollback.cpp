@@ -303,10 +303,6 @@ Result<> roll_back_running(const RollbackFlags& flags) {
                   {"accept_data_loss", flags.accept_data_loss},
                   {"dry_run", true}};
   request["serving"] = running_members(survey);
-  // The leader asks the others itself.
-  if (TRY(survey.require_answering(leader.name))->status.value("version", "").starts_with("0.4."))
-    return fail(ErrorCode::kUnsupported,
-                "a running shard cannot be rolled back yet: {} runs 0.4.0; upgrade it", leader.name);
   const Json trial = TRY(link.call_with_progress(leader, "rollback", request));
   if (!trial.contains("permissions"))
     return fail(ErrorCode::kUnsupported, "{} runs an older release. Upgrade it, and retry", leader.name);

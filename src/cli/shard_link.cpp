@@ -71,6 +71,12 @@ void show_waiting(ProgressLine& progress, const NodeView& node, Lsn& first_seen,
   }
 }
 
+// Such a node would carry out commands without the checks that they rely on.
+bool is_too_old(std::string_view version) {
+  return std::ranges::any_of(std::array{"0.2.", "0.3.", "0.4.", "0.5."},
+                             [&](const char* release) { return version.starts_with(release); });
+}
+
 }  // namespace
 
 Member member_of(const Config& node) {
@@ -194,6 +200,11 @@ NodeView ShardLink::look_at(const Member& member) const {
   }
   if (status->value("name", "") != member.name)
     return {.member = member, .silence = "another node has its address"};
+  if (const std::string version = status->value("version", ""); is_too_old(version)) {
+    return {.member = member,
+            .silence = fmt::format("it runs {}; upgrade every node to 0.6.0 first", version),
+            .mistrust = true};
+  }
   return {.member = member, .status = *std::move(status)};
 }
 

@@ -20,7 +20,7 @@ struct NodeView {
   Member member;
   Json status;            // The node's own report; null if it gave none.
   std::string silence;    // Why it gave none.
-  bool mistrust = false;  // It runs, but one side refuses the other's credentials.
+  bool mistrust = false;  // It runs, but one side refuses the other's credentials or release.
   bool stopped = false;   // Its machine says that it does not run.
 
   [[nodiscard]] bool answers() const { return !status.is_null(); }

@@ -204,6 +204,7 @@ Json shard_report(const ShardLink& link, const Survey& survey) {
       {"timelines", primary != nullptr ? primary->status.at("timelines") : Json::array()},
       {"sync_set", record.sync_set},
       {"paused", record.paused},
+      {"feature_level", survey.record ? Json(name_of(record.level)) : Json()},
       {"durability", survey.nodes.size() == 1 ? "one node alone" : "the primary and one synchronous standby"},
       {"conninfo",
        conninfo(link.config(), survey.nodes) + " target_session_attrs=read-write connect_timeout=5"},

@@ -6,6 +6,7 @@
 #include "cli/slow_commits.h"
 #include "cli/status.h"
 #include "node/config/units.h"
+#include "shard/feature_level.h"
 
 namespace tideline::cli {
 namespace {
@@ -137,6 +138,17 @@ std::string labelled(std::string_view label, const std::string& text) {
   return fmt::format("{} {}\n", paint(Colour::kFaint, fmt::format("{:<10}", label)), text);
 }
 
+std::string describe_upgrade(const Json& report) {
+  const std::string_view next = name_of(kOwnLevel);
+  std::vector<std::string> awaited;
+  for (const Json& node : report.at("nodes")) {
+    if (!text_of(node.at("version")).starts_with(fmt::format("{}.", next)))
+      awaited.push_back(text_of(node.at("name")));
+  }
+  return fmt::format("the features of {} begin once every node runs it and answers{}{}", next,
+                     awaited.empty() ? "" : "; waiting for ", fmt::join(awaited, ", "));
+}
+
 }  // namespace
 
 std::string draw_timelines(const Json& timelines, const Json& backups) {
@@ -181,6 +193,8 @@ std::string draw_status(const Json& report) {
   if (report.at("nodes").size() == 1) out += labelled("Writes", "are durable on this one node alone");
   if (const Json& commits = report.at("commits"); !commits.is_null())
     out += labelled("Commits", printable(describe_commits(commits)));
+  if (const Json& level = report.at("feature_level"); !level.is_null() && level != name_of(kOwnLevel))
+    out += labelled("Upgrade", describe_upgrade(report));
   out += labelled("Log", describe_log(report));
   const Json& delay = report.at("archive_delay_seconds");
   out += labelled("Archive", fmt::format("to {}{} in {}", text_of(report.at("archived_lsn")),

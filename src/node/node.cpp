@@ -12,7 +12,6 @@
 #include "node/parts/service.h"
 #include "node/parts/standing.h"
 #include "node/parts/storage.h"
-#include "node/peers/last_release.h"
 #include "node/roles/fill_watch.h"
 #include "node/roles/handover.h"
 #include "node/roles/leader.h"
@@ -44,7 +43,6 @@ class RunningNode final : public Node {
         standing_(config_.name,
                   [this](NodeReport& report) {
                     storage_.describe(report);
-                    report.gives_notice = true;
                     report.level = kOwnLevel;
                     report.notices = links_.notice.held();
                     // Its giver had read a record of that epoch.
@@ -233,21 +231,6 @@ class RunningNode final : public Node {
     const auto instance = service_.serving.borrow();
     if (!instance) return fail(not_serving());
     return instance->cache().checkpoint(spread, EitherStop(stop, instance.recalled()).token());
-  }
-
-  Result<> finish_upgrade(const std::stop_token& stop) override {
-    const auto leader = service_.leader.borrow();
-    if (!leader) return fail(not_primary(links_));
-    TRY(shut_out_last_release(config_, *links_.peers, links_.records, false,
-                              EitherStop(stop, leader.recalled()).token()));
-    // SQL goes by the catalog's mark.
-    const auto instance = service_.serving.borrow();
-    if (!instance) return fail(not_serving());
-    txn::Transaction transaction(instance->database());
-    transaction.begin();
-    TRY(instance->sql().require_upgraded_shard(transaction));
-    TRY(transaction.commit());
-    return {};
   }
 
   Result<Lsn> restore_point(const std::string& name, const std::stop_token& stop) override {

@@ -85,8 +85,6 @@ class Node {
   [[nodiscard]] virtual Result<> checkpoint(Duration spread, const std::stop_token& stop) = 0;
   // On the primary. Returns once the point is saved and archived.
   [[nodiscard]] virtual Result<Lsn> restore_point(const std::string& name, const std::stop_token& stop) = 0;
-  // Ends the way back to the last release, if every member has left it.
-  [[nodiscard]] virtual Result<> finish_upgrade(const std::stop_token& stop) = 0;
   // On the standby that is to lead afterwards, or on the only node. See node/roles/rollback.h.
   [[nodiscard]] virtual Result<RollbackSummary> roll_back(const RollbackRequest& request,
                                                           const std::stop_token& stop) = 0;

@@ -62,10 +62,9 @@ Result<> take_kept_values(Control& control, PageFiles& files, std::uint64_t page
 
   const auto ask_source = [&](ByteView request) -> Result<Bytes> {
     Result<Bytes> answer = ask(request);
-    if (answer) progress.bytes_copied += answer->size();
-    if (answer || answer.error().code == ErrorCode::kUnsupported)
-      return std::move(answer).value_or(Bytes());  // 0.5.0 offers none.
-    return fail(ErrorCode::kUnavailable, "reading from the source: {}", answer.error().message);
+    if (!answer) return fail(ErrorCode::kUnavailable, "reading from the source: {}", answer.error().message);
+    progress.bytes_copied += answer->size();
+    return answer;
   };
   const bool sound = control.state().condition == Condition::kSound;
   const auto narrow = [&](std::vector<Lsn>& ends) {

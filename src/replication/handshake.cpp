@@ -39,8 +39,8 @@ Result<> Handshake::read_nonce(ByteView nonce, const PeerIdentity& self, PeerCon
   in.get_raw(2 * kNonceBytes);
   connection.peer_incarnation_ = in.get<Incarnation>();
   connection.features_ = self.features & in.get<std::uint64_t>();
-  if (connection.both_have(Feature::kBase)) return {};
-  return fail(ErrorCode::kUnsupported, "{} runs a release before 0.4.0; upgrade through 0.4.0",
+  if (connection.both_have(Feature::kRelease6)) return {};
+  return fail(ErrorCode::kUnsupported, "{} runs 0.5.0 or earlier; upgrade every node to 0.6.0 first",
               connection.peer_name_.empty() ? "this tool" : connection.peer_name_);
 }
 

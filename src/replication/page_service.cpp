@@ -13,8 +13,8 @@
 namespace tideline {
 namespace {
 
-// 2 is retired. kReadInBrief needs Feature::kFreePagesInBrief.
-enum Request : MessageType { kBegin = 1, kRead = 3, kDigest = 4, kChangedInBrief = 5, kReadInBrief = 6 };
+// 2 and 3 are retired.
+enum Request : MessageType { kBegin = 1, kDigest = 4, kChangedInBrief = 5, kReadInBrief = 6 };
 
 constexpr std::size_t kPagesPerRead = 1024;
 constexpr std::uint64_t kPagesPerDigest = 16'384;
@@ -128,13 +128,12 @@ Result<> answer(PeerConnection& connection, PageSource& source, std::uint64_t se
         .put_raw(start.history.encode());
   } else if (request.type == kChangedInBrief && in.rest().size() == sizeof(Lsn)) {
     reply = encode_ranges(TRY(source.changed_since(in.get<Lsn>())));
-  } else if ((request.type == kRead || request.type == kReadInBrief) &&
-             in.rest().size() <= kPagesPerRead * sizeof(PageId)) {
+  } else if (request.type == kReadInBrief && in.rest().size() <= kPagesPerRead * sizeof(PageId)) {
     const auto pages = TRY(decode_all<PageId>(in.rest()));
     bulk = buffer.first(pages.size() * kPageBytes);
     Encoder out(reply);
     out.put(TRY(source.read(pages, bulk)));
-    if (request.type == kReadInBrief) bulk = leave_out_free(pages, bulk, out);
+    bulk = leave_out_free(pages, bulk, out);
   } else if (request.type == kDigest && in.rest().size() == sizeof(PageRange)) {
     const auto range = in.get<PageRange>();
     if (range.count > kPagesPerDigest) return malformed();
@@ -219,7 +218,6 @@ class PooledPages final : public RemotePages {
   Result<Bytes> exchange(Request type, ByteView arguments, ByteSpan& bulk) {
     if (interrupted_.stop_requested()) return fail(ErrorCode::kStopped, "interrupted");
     auto connection = TRY(borrow());
-    if (type == kReadInBrief && !connection->both_have(Feature::kFreePagesInBrief)) type = kRead;
     Bytes request;
     Encoder(request).put<std::uint64_t>(type == kBegin ? 0 : service_id_.load()).put_raw(arguments);
     Message reply;

@@ -16,15 +16,13 @@ namespace tideline {
 inline constexpr std::size_t kMaxMessageBytes = 64 * kMiB;
 
 // What a version can do. Each end names its own in the handshake, and uses one only if both have it. An end
-// without all of kBase is older than 0.4.0, and is refused.
+// without kRelease6 is refused.
 enum class Feature : std::uint64_t {
-  kBase = 15,
-  kFreePagesInBrief = 256,
-  kRelease5 = 4096,
-  kClockInStream = 65536,
-  kRelease7 = 1 << 20,  // The last of these. Later releases tell their level in a report.
+  kRelease6 = 15 | 256 | 4096 | 65536,  // 0.6.0 tests these bits one by one.
+  kRelease7 = 1 << 20,                  // The last of these. Later releases tell their level in a report.
 };
-inline constexpr std::uint64_t kAllFeatures = 15 | 256 | 4096 | 65536 | 1 << 20;
+inline constexpr std::uint64_t kAllFeatures =
+    std::to_underlying(Feature::kRelease6) | std::to_underlying(Feature::kRelease7);
 
 // Who this end is. Both ends prove that they know the secret, which is never sent.
 struct PeerIdentity {

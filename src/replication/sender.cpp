@@ -296,7 +296,7 @@ class Sender final : public LogSender, LogObserver {
   }
 
   void beat(const Subscriber& subscriber, PeerConnection& connection, const std::stop_token& stop) {
-    Instant clocks_due = connection.both_have(Feature::kClockInStream) ? now() : kNever;
+    Instant clocks_due = now();
     while (true) {
       // Standbys must not go on hearing a primary that has given up, however long it takes to stop.
       if (quorum_.closed()) return connection.shutdown();

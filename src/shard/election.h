@@ -29,9 +29,7 @@ struct NodeReport {
   Lsn ceiling;  // Its log cannot be cut below here without a rewind.
   Lsn owed;     // Log up to here is saved. While its own ends earlier, it may have dropped or lost the rest.
   bool trusted = false;
-  bool sound = false;         // Replay alone makes its pages usable.
-  bool gives_notice = false;  // It runs a release after 0.5.0.
-  bool was_cut_off = false;   // It runs 0.5.0, and may have been deposed without knowing.
+  bool sound = false;  // Replay alone makes its pages usable.
 
   // These decide only when to try, and who.
   bool leading = false;  // It is primary on `promised`, or campaigns for it.

@@ -39,8 +39,7 @@ std::string text_of(const Json& json) { return json.dump(-1, ' ', false, Json::e
 
 // An older program drops the fields that it does not know when it writes, so it must refuse the record.
 int version_of(const ShardRecord& record) {
-  if (record.level > FeatureLevel::kRelease6) return kLeveledRecordVersion;
-  return record.upgraded ? kUpgradedRecordVersion : kRecordVersion;
+  return record.level > FeatureLevel::kRelease6 ? kLeveledRecordVersion : kUpgradedRecordVersion;
 }
 
 Result<ShardRecord> record_of(const Json& sealed) {
@@ -67,19 +66,18 @@ Result<ShardRecord> record_of(const Json& sealed) {
   record.confirmed = json.value("confirmed", false);
   record.departed = json.value("departed", std::uint64_t{0});
   record.departed_lost = json.value("departed_lost", false);
-  record.all_give_notice = json.value("all_give_notice", false);
+  record.uses_notices = json.value("all_give_notice", false);
   record.marked = json.value("marked", false);
   record.growing = json.value("growing", false);
   if (const Json closed_at = json.value("closed_at", Json()); !closed_at.is_null()) {
     record.closed_at = {timeline_of(closed_at.at("timeline")),
                         Lsn(std::stoull(closed_at.at("end").get<std::string>()))};
   }
-  record.upgraded = json.value("upgraded", false);
   const auto level = json.value("level", std::uint64_t{0});
   if (level > std::to_underlying(kOwnLevel))
     return fail(ErrorCode::kUnsupported, "the shard uses features of a later release; upgrade this program");
   record.level = static_cast<FeatureLevel>(level);
-  if (version != version_of(record))
+  if (version != (json.value("upgraded", false) ? version_of(record) : kRecordVersion))
     return fail(ErrorCode::kCorrupt, "the shard record has the wrong version; it must not be edited by hand");
   record.paused = json.at("paused");
   record.barred = json.value("barred", Names());
@@ -116,7 +114,6 @@ ShardRecord ShardRecord::fresh(std::string name, std::vector<Member> members) {
   CHECK(!members.empty());
   ShardRecord record{.name = std::move(name), .id = random_hex(8), .members = std::move(members)};
   record.primary = record.members.front().name;
-  record.upgraded = true;
   record.level = kOwnLevel;
   return record;
 }
@@ -224,11 +221,11 @@ Bytes ShardRecord::encode() const {
                      {"confirmed", confirmed},
                      {"departed", departed},
                      {"departed_lost", departed_lost},
-                     {"all_give_notice", all_give_notice},
+                     {"all_give_notice", uses_notices},
                      {"growing", growing},
                      {"marked", marked},
                      {"closed_at", closed_at ? to_json(*closed_at) : Json()},
-                     {"upgraded", upgraded},
+                     {"upgraded", true},  // Without it 0.6.0 holds features back for 0.4.0.
                      {"level", level},
                      {"paused", paused},
                      {"barred", barred},

@@ -71,10 +71,10 @@ struct ShardRecord {
   std::map<std::string, Incarnation> incarnations;
 
   // For these four, see rivals.h. 0.5.0 drops them when it writes.
-  bool confirmed = false;        // The primary has ruled out a rival since this epoch began.
-  std::uint64_t departed = 0;    // So many members were removed since it last did.
-  bool departed_lost = false;    // The disk of one of those was declared lost.
-  bool all_give_notice = false;  // No member runs 0.5.0 or earlier.
+  bool confirmed = false;      // The primary has ruled out a rival since this epoch began.
+  std::uint64_t departed = 0;  // So many members were removed since it last did.
+  bool departed_lost = false;  // The disk of one of those was declared lost.
+  bool uses_notices = false;   // Every member gives them; see wants_notices().
 
   // The primary was the only member, and goes on saving alone until one that was added can join the set.
   bool growing = false;
@@ -83,8 +83,6 @@ struct ShardRecord {
   // The primary started alone, and no client has been let in since the log ended here.
   std::optional<LogTip> closed_at;
 
-  // The database may hold what 0.4.0 would mishandle, so the record has a version that it refuses.
-  bool upgraded = false;
   FeatureLevel level{};  // Every member supports it.
 
   bool paused = false;  // No automatic failover.

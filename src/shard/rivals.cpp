@@ -19,7 +19,7 @@ bool still_leads(const ShardRecord& record, const Seat& asker, Reports reports) 
 }
 
 bool can_rely_on_notices(const ShardRecord& record) {
-  return record.confirmed && record.all_give_notice && !record.sync_set.empty();
+  return record.confirmed && record.uses_notices && !record.sync_set.empty();
 }
 
 // The silent ones among `members`, the departed, and one more for all that may have an older disk, since only
@@ -43,8 +43,8 @@ std::uint64_t count_suspects(const ShardRecord& record, const Names& members, Re
 
 bool is_named(const ShardRecord& record, const NodeReport& report) {
   const Incarnation named = record.seat(report.name).incarnation;
-  // 0.5.0 names no spare standby, and a failover must not wait for that.
-  return named == Incarnation::kNone ? !record.confirmed && !record.all_give_notice && report.trusted
+  // A record of 0.5.0 or earlier names no spare standby, and a failover must not wait for that.
+  return named == Incarnation::kNone ? !record.confirmed && !record.uses_notices && report.trusted
                                      : named == report.incarnation;
 }
 

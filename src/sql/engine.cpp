@@ -11,7 +11,6 @@
 #include "sql/catalog/table_history.h"
 #include "sql/ddl/column_eraser.h"
 #include "sql/ddl/ddl.h"
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/temporary.h"
 #include "sql/exec/key_watcher.h"
 #include "sql/session/connection.h"
@@ -165,19 +164,6 @@ class SqlEngine final : public Engine {
     TRY(fault_point("sql.bootstrap.before_commit"));
     TRY(transaction.commit());
     return await_saved(transaction, kNever);
-  }
-
-  Result<> shut_out_last_release(bool known_gone) override {
-    Result<> outcome;
-    if (options_.shut_out_last_release)
-      run_aside([&] { outcome = options_.shut_out_last_release(known_gone); });
-    return outcome;
-  }
-
-  Result<> require_upgraded_shard(txn::Transaction& transaction) override {
-    const CatalogPtr catalog = TRY(newest_catalog());
-    TRY(as_result([&] { return must(mark_shard_upgraded(*this, transaction, *catalog)); }));
-    return {};
   }
 
   [[nodiscard]] ReplicationSlots* slots() const override { return options_.slots; }

@@ -49,9 +49,7 @@ struct EngineOptions {
   // Set once a new primary has done its own work. Until then, sessions are a standby's. Null: at once.
   const std::atomic<bool>* sessions_may_write = nullptr;
 
-  Leadership leadership;  // Empty: there is nobody to ask.
-  // See ddl/release_gate.h. Empty: there are no other nodes.
-  std::function<Result<>(bool known_gone)> shut_out_last_release;
+  Leadership leadership;              // Empty: there is nobody to ask.
   ReplicationSlots* slots = nullptr;  // Optional, and outlives the engine.
   Subscriber* subscriber = nullptr;   // Likewise.
   // Optional, and outlives the engine: for each commit, from its place in the log until it may be answered.
@@ -123,10 +121,6 @@ class Engine {
   [[nodiscard]] virtual Result<> bootstrap(const std::string& superuser, const std::string& verifier,
                                            const std::string& shard_id) = 0;
 
-  // Calls that of the options.
-  [[nodiscard]] virtual Result<> shut_out_last_release(bool /*known_gone*/) { return {}; }
-  // See ddl/release_gate.h.
-  [[nodiscard]] virtual Result<> require_upgraded_shard(txn::Transaction& /*transaction*/) { return {}; }
   [[nodiscard]] virtual ReplicationSlots* slots() const { return nullptr; }
   [[nodiscard]] virtual Subscriber* subscriber() const { return nullptr; }
   // The newest, once it is saved.

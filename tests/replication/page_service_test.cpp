@@ -78,19 +78,15 @@ TEST_F(PageService, AnswersAsItsSourceDoes) {
   }));
 }
 
-TEST_F(PageService, EmptyPagesComeOutTheSameWithAndWithoutTheirBriefForm) {
+TEST_F(PageService, EmptyPagesComeOutTheSameThroughTheirBriefForm) {
   std::vector<PageId> pages(1100);
   for (std::size_t i = 0; i < pages.size(); ++i) pages[i] = NumberedPages::kMixed + (i * i / 7);
   const AlignedBuffer expected(pages.size() * kPageBytes);
   const Lsn newest = must(source.read(pages, expected.span()));
-  for (const std::uint64_t features : {kAllFeatures, std::to_underlying(Feature::kBase)}) {
-    PeerIdentity self = member("n2");
-    self.features = features;
-    const AlignedBuffer buffer(expected.size());
-    std::ranges::fill(buffer.span(), 'x');
-    EXPECT_EQ(must(RemotePages::at(self, server->address())->read(pages, buffer.span())), newest);
-    EXPECT_TRUE(view_of(buffer.span()) == view_of(expected.span()));
-  }
+  const AlignedBuffer buffer(expected.size());
+  std::ranges::fill(buffer.span(), 'x');
+  EXPECT_EQ(must(RemotePages::at(member("n2"), server->address())->read(pages, buffer.span())), newest);
+  EXPECT_TRUE(view_of(buffer.span()) == view_of(expected.span()));
 }
 
 TEST_F(PageService, EmptyPagesAreNotSent) {

@@ -96,10 +96,11 @@ TEST_F(Peers, RefuseAWrongSecretOrShard) {
 
 TEST_F(Peers, RefuseAReleaseThatIsTooOld) {
   PeerIdentity old = member("n2");
-  old.features = 1;  // As 0.3.0 says.
+  old.features = 15 | 256 | 4096;  // As 0.5.0 says.
   const auto refused = connect(old);
   ASSERT_TRUE(fails_with(refused, ErrorCode::kUnsupported));
-  EXPECT_TRUE(refused.error().message.ends_with("n2 runs a release before 0.4.0; upgrade through 0.4.0"));
+  EXPECT_TRUE(
+      refused.error().message.ends_with("n2 runs 0.5.0 or earlier; upgrade every node to 0.6.0 first"));
 }
 
 TEST_F(Peers, RefuseAServerThatDoesNotKnowTheSecret) {

@@ -159,25 +159,6 @@ TEST(PastPages, ComeFromAnEncryptedBucket) {
   expect_as_restored(shard, {});
 }
 
-TEST(PastPages, ComeFromARepositoryWithoutFramesAndOneThatGainsThem) {
-  std::atomic<bool> upgraded = false;
-  RunShard shard({.all_read_frames = [&] { return upgraded.load(); }});
-  shard.work(40);
-  shard.back_up();
-  shard.work(40);
-  for (const std::string& key : keys_in(shard.root())) {
-    EXPECT_FALSE(key.starts_with(kRunsFolder));
-    EXPECT_FALSE(read_file(shard.root() / key).value_or("").starts_with("TLOBJECT\2")) << key;
-  }
-  expect_as_restored(shard, {});
-  expect_as_restored(shard, {}, 0);
-  EXPECT_FALSE(path_exists(shard.dir.path() / "scratch"));
-  upgraded = true;
-  shard.work(40);
-  ASSERT_TRUE(eventually([&] { return !shard.runs(3 * kShortRuns.run_bytes).empty(); }));
-  expect_as_restored(shard, {});
-}
-
 TEST(PastPages, EachHistoryGetsItsOwnRuns) {
   RunShard shard;
   shard.work(20);

@@ -26,7 +26,7 @@ ShardRecord shard_of(std::uint64_t members, Names sync_set) {
     record.incarnations[name_of(node)] = Incarnation{node};
   }
   record.begin_epoch();
-  record.confirmed = record.all_give_notice = true;
+  record.confirmed = record.uses_notices = true;
   return record;
 }
 
@@ -122,7 +122,7 @@ TEST(Rivals, AMemberOfEtcdThatRanOnClearsOnlyItsOwnMachine) {
 
 TEST(Rivals, TheLastReleasesRecordAllowsOneSuspectAndNoMore) {
   ShardRecord record = shard_of(4, {"n2", "n3"});
-  record.confirmed = record.all_give_notice = false;
+  record.confirmed = record.uses_notices = false;
   record.incarnations.erase("n4");
   EXPECT_EQ(doubt(record, {named(2), named(3), restarted(4)}), kNone);
   EXPECT_EQ(doubt(record, {named(2), named(3)}), kUntilHeard);

@@ -175,7 +175,6 @@ class LostRows {
     return &place;
   }
 
-  // A primary of 0.5.0 shows none.
   Result<bool> has_versions(const TableMatch& table) {
     if (!search_.same_history || !table.now) return false;
     for (const TableShape* shape : {&table.then, &table.target()}) {
@@ -245,13 +244,7 @@ class LostRows {
   }
 
   Result<> doubt_keys_of_older_release() {
-    const std::optional<TextRow> altered = TRY(altered_by_older_release(past_, present_));
-    if (!altered) {
-      found_.doubts.insert(
-          "A primary of 0.5.0 does not show whether a foreign key came and went, so any table may have lost "
-          "rows or links too.");
-    }
-    for (const std::string& oid : altered.value_or(TextRow())) {
+    for (const std::string& oid : TRY(altered_by_older_release(past_, present_))) {
       const auto place = places_.find(oid);
       if (place != places_.end() && place->second.searched && place->second.table.files_gone() > 0 &&
           search_.condition.empty())

@@ -73,10 +73,9 @@ TextRow old_names_of(const TableMatch& table, const TextRow& columns) {
   return old_names;
 }
 
-// Each with its table. A primary of 0.5.0 knows none.
+// Each with its table.
 Result<TextRows> keys_added_to(SqlConnection& session, const std::string& parent) {
   TextRows keys;
-  if (!TRY(understands(session, "SELECT tideline_added_keys(0)"))) return keys;
   const TextRows oids = TRY(session.run("SELECT unnest(tideline_added_keys(" + parent + "))"));
   for (std::size_t at = 0; at + 1 < oids.size(); at += 2) keys.push_back({oids[at][0], oids[at + 1][0]});
   return keys;
@@ -122,8 +121,7 @@ Result<TextRow> passing_referrers(SqlConnection& past, SqlConnection& present, c
   return tables;
 }
 
-Result<std::optional<TextRow>> altered_by_older_release(SqlConnection& past, SqlConnection& present) {
-  if (!TRY(understands(present, "SELECT tideline_unknown_writer(0)"))) return std::nullopt;
+Result<TextRow> altered_by_older_release(SqlConnection& past, SqlConnection& present) {
   const std::string query =
       "SELECT oid, tideline_unknown_writer(oid) FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence "
       "<> 't'";

@@ -23,9 +23,8 @@ namespace tideline::cli {
 inline constexpr std::string_view kAnyTable = "0";  // Among those, if there were too many to remember.
 
 // The OIDs of the tables that 0.5.0 or earlier has altered between the two moments, and so may have given
-// such a key unnoticed. Nothing if the primary is of such a release, and cannot tell.
-[[nodiscard]] Result<std::optional<TextRow>> altered_by_older_release(SqlConnection& past,
-                                                                      SqlConnection& present);
+// such a key unnoticed.
+[[nodiscard]] Result<TextRow> altered_by_older_release(SqlConnection& past, SqlConnection& present);
 
 struct TableMatch {
   // Unless `same_history`, the past may lie in a history that was given up, whose numbers were given anew.

@@ -77,10 +77,8 @@ Result<std::vector<TableShape::Column>> read_columns(SqlConnection& session, con
   return columns;
 }
 
-// A primary of 0.5.0 does not count them.
 Result<> read_conversions(SqlConnection& session, const TextRow& tables,
                           std::vector<TableShape::Column>& columns) {
-  if (!TRY(understands(session, "SELECT tideline_conversions(0, 1::int2)"))) return {};
   const TextRows rows = TRY(session.run(fmt::format(
       R"(SELECT quote_ident(attname), attrelid, tideline_conversions(attrelid, attnum) FROM pg_attribute
          WHERE attrelid IN ({}) AND attnum > 0 AND NOT attisdropped)",

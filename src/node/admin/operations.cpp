@@ -236,9 +236,8 @@ constexpr auto kOperations = std::to_array<Entry>({
   {"resync", Kind::kLongWork, [](Node& node, const Json&, Stop stop) -> Result<Json> {
      return json_of(TRY(node.resync(stop)));
    }},
-  {"finish-upgrade", Kind::kLongWork, [](Node& node, const Json&, Stop stop) {
-     return nothing(node.finish_upgrade(stop));
-   }},
+  // The command of 0.6.0 asks for this. A primary now does it as it begins to lead.
+  {"finish-upgrade", Kind::kLongWork, [](Node&, const Json&, Stop) -> Result<Json> { return Json::object(); }},
   {"rollback", Kind::kLongWork, roll_back},
   {"discarded", Kind::kRead, discarded},
   {"describe", Kind::kRead, describe},

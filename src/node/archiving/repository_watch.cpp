@@ -40,7 +40,6 @@ repo::RepositoryOptions RepositoryWatch::options() const {
   const std::scoped_lock lock(mutex_);
   repo::RepositoryOptions options = options_;
   options.shard_id = links_.records.known()->id;
-  options.all_read_frames = [this] { return link_.repository()->writes_frames(); };
   return options;
 }
 

@@ -110,7 +110,7 @@ Result<> Instance::admit_write(bool frees_space) const {
 
 Result<> Instance::open_sql() {
   if (sql_) return {};
-  sql::EngineOptions options{.shut_out_last_release = links_.shut_out_last_release, .slots = &slots_};
+  sql::EngineOptions options{.slots = &slots_};
   options.subscriber = &subscriptions_;
   options.temporary_dir = config_.data_dir / data_folder::kTemporary;
   options.read_only = links_.read_only;
@@ -184,14 +184,12 @@ Result<> Instance::promote(LogSender& sender, const ShardRecord& record, const P
   const std::string verifier = ScramVerifier::from_password(config_.superuser_password.value).to_string();
   TRY(sql_->bootstrap(config_.superuser, verifier, record.id));
   refuses_writes_ = links_.read_only;  // Only now, as the copy has a password of its own.
-  return slots_.lead(
-      {.shard_id = record.id,
-       .timeline = cache_->log().history().newest(),
-       .lossy_timeline = record.last_loss(),
-       .require_upgraded_shard = std::bind_front(&sql::Engine::require_upgraded_shard, sql_.get()),
-       .confirm_role = [&sender](Instant deadline, const std::stop_token& stop) {
-         return sender.confirm_leadership(sender.ask_leadership(), deadline, stop);
-       }});
+  return slots_.lead({.shard_id = record.id,
+                      .timeline = cache_->log().history().newest(),
+                      .lossy_timeline = record.last_loss(),
+                      .confirm_role = [&sender](Instant deadline, const std::stop_token& stop) {
+                        return sender.confirm_leadership(sender.ask_leadership(), deadline, stop);
+                      }});
 }
 
 }  // namespace tideline

@@ -23,7 +23,6 @@ namespace tideline {
 
 // What an instance needs of other nodes, etcd and the repository.
 struct InstanceLinks {
-  std::function<Result<>(bool known_gone)> shut_out_last_release;
   changes::SlotLinks slots;
   std::shared_ptr<repo::Repository> repository;  // May be null.
   // Whether a damaged page will be mended once replay has ended.

@@ -2,7 +2,6 @@
 
 #include "base/memory.h"
 #include "node/common/waiting.h"
-#include "node/peers/last_release.h"
 #include "repair/damaged_pages.h"
 #include "repo/archive/archive_index.h"
 #include "repo/archive/archive_reader.h"
@@ -32,9 +31,6 @@ Service::Service(Storage& storage, Standing& standing, Links& links, Repairs& re
 
 InstanceLinks Service::links_for_instance() {
   InstanceLinks links{.slots = {.node = config_.name, .log_limit = config_.slot_log_limit}};
-  links.shut_out_last_release = [this](bool known_gone) {
-    return shut_out_last_release(config_, *links_.peers, links_.records, known_gone, standing_.stopping());
-  };
   links.mends_after_replay = [this] {
     return standing_.view().activity == Standing::Activity::kLeading &&
            primary_mends_itself(*links_.records.known());

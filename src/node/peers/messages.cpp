@@ -41,7 +41,6 @@ constexpr auto kFields<NodeReport> = std::tuple{
     Field{7, &NodeReport::owed},
     Field{8, &NodeReport::trusted},
     Field{9, &NodeReport::sound},
-    Field{10, &NodeReport::gives_notice},
     Field{11, &NodeReport::leading},
     Field{12, &NodeReport::hears_primary},
     Field{13, &NodeReport::serving},
@@ -67,7 +66,6 @@ constexpr auto kFields<NodeReport> = std::tuple{
     Field{33, &NodeReport::notices},
     Field{34, &NodeReport::inheritance},
     Field{35, &NodeReport::level},
-    Field{36, &NodeReport::was_cut_off},
 };
 
 template <>

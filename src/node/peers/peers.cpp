@@ -75,18 +75,9 @@ std::optional<Incarnation> Peers::last_seen(const Member& member) {
   return found == seen_.end() ? std::nullopt : std::optional(found->second);
 }
 
-std::optional<bool> Peers::gives_notice(const Member& member) {
-  const std::scoped_lock lock(mutex_);
-  const auto found = gives_notice_.find(stream_name(member.name, member.peer));
-  return found == gives_notice_.end() ? std::nullopt : std::optional(found->second);
-}
-
 Result<NodeReport> Peers::call_for_report(const Member& member, Request request, ByteView payload,
                                           Instant deadline, const std::stop_token& stop) {
-  NodeReport report = TRY(decode_report(TRY(call(member, request, payload, deadline, stop))));
-  const std::scoped_lock lock(mutex_);
-  gives_notice_[stream_name(member.name, member.peer)] = report.gives_notice;
-  return report;
+  return decode_report(TRY(call(member, request, payload, deadline, stop)));
 }
 
 void Peers::run_errand(std::function<void(const std::stop_token&)> errand) {

@@ -48,8 +48,6 @@ class Peers {
                                                    Instant deadline, const std::stop_token& stop);
   // Who last answered at the member's address, if anyone has.
   [[nodiscard]] std::optional<Incarnation> last_seen(const Member& member);
-  // As the member's last report said, if there was one.
-  [[nodiscard]] std::optional<bool> gives_notice(const Member& member);
   // Renews the connections in the background, so that an election need not wait for handshakes.
   void keep_warm(const std::vector<Member>& members);
   // The member's log, unverified.
@@ -67,7 +65,6 @@ class Peers {
   Mutex mutex_;
   std::map<std::string, std::unique_ptr<PeerConnection>> idle_;  // By address. Guarded by mutex_.
   std::map<std::string, Incarnation> seen_;                      // Likewise.
-  std::map<std::string, bool> gives_notice_;                     // Likewise.
   Mutex errands_mutex_;
   std::list<Errand> errands_;  // They may outlive their canvass. Guarded by errands_mutex_.
 };

@@ -17,7 +17,7 @@ constexpr std::array<bool NodeReport::*, 8> kLaterFlags = {nullptr,
                                                            &NodeReport::preparing,
                                                            &NodeReport::knows_archive,
                                                            &NodeReport::short_of_room,
-                                                           &NodeReport::was_cut_off,
+                                                           nullptr,
                                                            nullptr};
 
 void put_names(Encoder& out, const Names& names) {
@@ -87,7 +87,7 @@ Bytes encode_for_0_6(const NodeReport& report) {
   for (const Incarnation each : report.inheritance.lineage) out_later.put(each);
   out_later.put(static_cast<std::uint8_t>(report.lacks_pages))
       .put(static_cast<std::uint8_t>(report.has_origin))
-      .put(static_cast<std::uint8_t>(report.gives_notice));
+      .put(std::uint8_t{1});  // With a zero, 0.6.0 would take this node for 0.5.0, which gives no notices.
   out_later.put(static_cast<std::uint8_t>(report.notices.size()));
   for (const std::uint64_t notice : report.notices) out_later.put(notice);
   out_later.put(report.members_mark);
@@ -132,7 +132,7 @@ Result<NodeReport> decode_report_of_0_6(ByteView bytes) {
     report.inheritance.lineage.push_back(later.get<Incarnation>());
   report.lacks_pages = later.get<std::uint8_t>() != 0;
   report.has_origin = later.get<std::uint8_t>() != 0;
-  report.gives_notice = later.get<std::uint8_t>() != 0;
+  (void)later.get<std::uint8_t>();
   for (auto left = later.get<std::uint8_t>(); left > 0 && later.ok(); --left)
     report.notices.insert(later.get<std::uint64_t>());
   report.members_mark = later.get<std::uint64_t>();

@@ -21,15 +21,11 @@ Result<> require_key_for_second(const Config& config, repo::Repository& second) 
 Result<> RepositoryLink::open(const std::string& shard_id, RecordCache& records, Peers& peers) {
   tally_keeper_ = std::make_unique<TallyKeeper>(config_, shard_id, records, peers);
   if (url().empty()) return {};
-  const auto options_for = [&](const Config& config) {
-    repo::RepositoryOptions options = repository_options(config, shard_id);
-    options.all_read_frames = [&records] { return records.known().value_or(ShardRecord()).upgraded; };
-    return options;
-  };
-  auto opened = TRY(repo::Repository::open(options_for(config_), tally_keeper_->tally()));
+  auto opened = TRY(repo::Repository::open(repository_options(config_, shard_id), tally_keeper_->tally()));
   std::shared_ptr<repo::Repository> second;
   if (!config_.second_repo.empty())
-    second = TRY(repo::Repository::open(options_for(config_.for_second()), tally_keeper_->tally_of_second()));
+    second = TRY(repo::Repository::open(repository_options(config_.for_second(), shard_id),
+                                        tally_keeper_->tally_of_second()));
   if (second) {
     second->make_second_to(*opened, [first = url()](repo::Repository& self, const std::stop_token& stop) {
       return repo::require_paired(self, first, stop);

@@ -90,13 +90,9 @@ Result<> TallyKeeper::ask(const Member& member, const std::stop_token& stop) {
   const Bytes reply = TRY(peers_.call(member, Request::kTally, {}, now() + config_.failover_timeout, stop));
   Decoder in(reply);
   tally_->learn(in.get<std::uint64_t>());
-  if (!in.finished() && in.get<std::uint8_t>() != 0) note_no_archive();
-  if (!in.finished()) home_.hear(in.get<Home::State>());
-  if (!in.finished()) hear_seen({in.get<Timeline>(), in.get<Lsn>()});
-  if (in.finished()) {
-    if (!earlier_.notes_boots) settle_boot();  // Machines may boot one by one, each with its upgrade.
-    return {};
-  }
+  if (in.get<std::uint8_t>() != 0) note_no_archive();
+  home_.hear(in.get<Home::State>());
+  hear_seen({in.get<Timeline>(), in.get<Lsn>()});
   const bool has_same_second = in.get_sized() == config_.second_repo;
   if (const auto count = in.get<std::uint64_t>(); has_same_second) tally_of_second_->learn(count);
   boot_.hear(in.get<Boot::State>());

@@ -18,7 +18,6 @@ Result<> try_to_raise(Links& links, Timeline timeline, const std::stop_token& st
     const auto supports = [](const NodeReport& other) { return other.level >= kOwnLevel; };
     if (std::cmp_less(std::ranges::count_if(others, supports) + 1, record.members.size()))
       return fail(ErrorCode::kUnavailable, "a member is silent, or runs an earlier release");
-    record.upgraded = true;
     record.level = kOwnLevel;
     return {};
   };

@@ -30,7 +30,7 @@ Quorum two_of_both(const ShardRecord& record, const ShardRecord& next) {
 }
 
 bool gives_notices(const Links& links, const ShardRecord& record) {
-  return record.all_give_notice || wants_notices(links.config);
+  return record.uses_notices || wants_notices(links.config);
 }
 
 class Notice {

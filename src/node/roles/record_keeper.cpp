@@ -42,14 +42,12 @@ void RecordKeeper::set_proven(const ShardRecord& record) {
 ShardRecord RecordKeeper::as_confirmed(ShardRecord record) const {
   record.confirmed = true;
   record.forget_departed();
-  bool all_give_notice = record.all_give_notice || wants_notices(links_.config);
+  record.uses_notices = record.uses_notices || wants_notices(links_.config);
   for (const Member& member : record.members) {
     if (member.name == record.primary) continue;
     const std::optional<Incarnation> process = links_.peers->last_seen(member);
     if (process && !record.is_sync(member.name)) record.incarnations[member.name] = *process;
-    all_give_notice &= links_.peers->gives_notice(member).value_or(record.all_give_notice);
   }
-  record.all_give_notice = all_give_notice;
   return record;
 }
 

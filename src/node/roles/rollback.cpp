@@ -3,7 +3,6 @@
 #include "base/logging.h"
 #include "log/data_folder.h"
 #include "node/common/time_limit.h"
-#include "node/peers/last_release.h"
 #include "node/roles/archived_log.h"
 #include "node/roles/carried_numbers.h"
 #include "node/roles/leader.h"
@@ -54,7 +53,7 @@ Result<> naming_short_node(const std::string& name, Result<> room) {
               room.error().message);
 }
 
-// One that is away, or of 0.5.0, cannot tell.
+// One that is away cannot tell.
 Result<> require_room_on_others(Links& links, const RollbackRequest& request, Lsn fork,
                                 const std::stop_token& stop) {
   const std::vector<Member> members = links.records.known()->members;
@@ -79,10 +78,6 @@ Result<repo::RestorePlan> make_plan(Standing& standing, Links& links, const Roll
     if (member.name == self || std::ranges::count(request.lost, member.name) > 0) continue;
     if (record.primary == self)
       return fail(ErrorCode::kInvalid, "{} is the primary, and a standby must prepare a rollback", self);
-    // One that is away finds a timeline that lost data, which it knows how to follow.
-    const Result<> upgraded = require_upgraded(links.config, links.peers->self(), member, stop);
-    if (!upgraded && upgraded.error().code == ErrorCode::kUnsupported)
-      return fail(upgraded.error().context("a running shard cannot be rolled back yet"));
   }
   repo::RestorePlan plan =
       TRY(repo::plan_restore(*links.repo.repository(), request.target, stop,

@@ -13,9 +13,8 @@ constexpr Duration kSmallPatience = 1s;
 constexpr Duration kLargePatience = kSmallProbes * (kGap + kSmallPatience);  // It outlasts the trial.
 
 bool gets_large_packets(Peers& peers, const Member& member, const std::stop_token& stop) {
-  if (!peers.call(member, Request::kProbe, large_packet(), kNever, stop)) return false;
-  const Result<Bytes> fetched = peers.call(member, Request::kCallBack, peers.self().name, kNever, stop);
-  return fetched || fetched.error().code == ErrorCode::kUnsupported;  // As 0.5.0 answers.
+  return peers.call(member, Request::kProbe, large_packet(), kNever, stop) &&
+         peers.call(member, Request::kCallBack, peers.self().name, kNever, stop);
 }
 
 }  // namespace

@@ -363,7 +363,6 @@ Result<> ArchiveIndex::record_expiry(Lsn before) {
   const ExpiryCut made{before, history_.newest().number};
   const LogFolder folder = TRY(list_log(*repository_, stop_));
   TRY(repository_->put(made.key(), {}, stop_));
-  TRY(repository_->put(bare_cut_key(before), {}, stop_));
   std::vector<std::string> outdated;
   for (const Lsn cut : folder.bare_cuts) {
     if (cut < before) outdated.push_back(bare_cut_key(cut));

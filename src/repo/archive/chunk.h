@@ -5,7 +5,7 @@
 //   log/<stream>/end-<position>   Confirms the log up to there, when no later chunk has.
 //   log/claim-<number>      The history that the repository belongs to; see claim.h.
 //   log/<position>-<timeline>   Expiry may have taken any log before it, but none of a later timeline.
-//   log/<position>          The same for 0.5.0, which knows only this form.
+//   log/<position>          The same as 0.5.0 and earlier wrote it. 0.6.0 wrote both forms.
 //
 // A chunk holds whole records, just as the log does. Batches keep listings short.
 #pragma once

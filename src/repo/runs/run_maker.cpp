@@ -36,7 +36,6 @@ class RunMaker final : public ArchiveFollower {
   }
 
   void on_stored(ByteView records, Lsn start) override {
-    if (!repository_->writes_frames()) return;
     for (const Stretch stretch : Stretch{start, start + records.size()}.split(lengths_.front())) {
       Result<Bytes> list = list_changes(records, start, stretch);
       if (!list) return;
@@ -50,7 +49,6 @@ class RunMaker final : public ArchiveFollower {
   }
 
   void on_archived(Lsn end) override {
-    if (!repository_->writes_frames()) return;
     Lsn unknown = Lsn::max();
     begun_.compare_exchange_strong(unknown, end);
     archived_.raise(end);

@@ -39,8 +39,6 @@ struct RepositoryOptions {
   int compression_level = 1;  // zstd's; 0 turns compression off.
   S3Options s3;
   Urgency read_urgency = Urgency::kBulk;  // From a folder.
-  // Whether every member reads frames and runs, which 0.4.0 does not. Until then none are written.
-  std::function<bool()> all_read_frames = [] { return true; };
 };
 
 struct ArchiveOptions {

@@ -52,7 +52,6 @@ Result<std::shared_ptr<Repository>> Repository::open(const RepositoryOptions& op
 }
 
 const std::string& Repository::url() const { return shared_->options.url; }
-bool Repository::writes_frames() const { return shared_->options.all_read_frames(); }
 Store& Repository::store() const { return *shared_->store; }
 
 bool Repository::is_encrypted() const {
@@ -302,8 +301,7 @@ Result<> Repository::put(const std::string& key, ByteView contents, Blob& scratc
                          const std::stop_token& stop, Pace pace, const std::function<void()>& on_encoded,
                          const Framing& framing) {
   const Codec* format = TRY(codec(stop));
-  TRY(writes_frames() ? format->encode_in_frames(key, contents, framing, scratch, pace)
-                      : format->encode(key, contents, scratch, pace));
+  TRY(format->encode_in_frames(key, contents, framing, scratch, pace));
   if (on_encoded) on_encoded();
   return put_encoded(key, contents, scratch, stop, pace);
 }

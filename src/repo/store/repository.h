@@ -67,11 +67,9 @@ class Repository {
   [[nodiscard]] const std::string& url() const;
   [[nodiscard]] bool is_s3() const { return url().starts_with("s3://"); }
   [[nodiscard]] bool is_encrypted() const;
-  // See RepositoryOptions::all_read_frames.
-  [[nodiscard]] bool writes_frames() const;
 
   // Durable on return. Finding the same contents there is success; other contents are kExists.
-  // This one is for large objects, and writes frames if it may. `scratch` is working memory that the caller
+  // This one is for large objects, and writes frames. `scratch` is working memory that the caller
   // may keep between calls.
   [[nodiscard]] Result<> put(const std::string& key, ByteView contents, Blob& scratch,
                              const std::stop_token& stop, Pace pace = Pace::kFlatOut,

@@ -12,19 +12,6 @@ namespace {
 
 constexpr std::string_view kFence = "needs 0.6.0: ";
 
-// The first part's text becomes one that cannot be parsed, and that holds itself and the predicate. The
-// stored predicate is one that no query implies. It mentions both, so that what they use still cannot be
-// changed.
-void add_fence(Index& index) {
-  std::string& first = index.parts.front().expression.text;
-  std::string& predicate = index.predicate.text;
-  std::string never = "random() < 0";
-  if (!first.empty()) never += fmt::format(" AND ({}) IS NULL", first);
-  if (!predicate.empty()) never += fmt::format(" AND ({})", predicate);
-  first = fmt::format("{}{}:{}{}", kFence, first.size(), first, predicate);
-  predicate = std::move(never);
-}
-
 // Finds in a body a pattern that is no literal, or a row that is made in a comparison. A string is the word
 // "'".
 class OperandSigns {
@@ -173,14 +160,6 @@ void find_doubts(Table& table, const Catalog& catalog) {
     // It must not be read by a sibling's plan.
     if (index.doubt > IndexDoubt::kSlight) table.index_shape.append(bytes_of(index.oid));
   }
-}
-
-Table with_fences(Table table, const Catalog& catalog) {
-  if (table.is_partitioned() || table.persistence == Persistence::kTemporary) return table;
-  for (Index& index : table.indexes) {
-    if (index.vouched_for && Signs(catalog, index).doubt() > IndexDoubt::kSlight) add_fence(index);
-  }
-  return table;
 }
 
 void remove_fences(Index& index) {

@@ -11,9 +11,8 @@ namespace tideline::sql {
 // Sets Index::doubt, once the table's expressions are bound.
 void find_doubts(Table& table, const Catalog& catalog);
 
-// An earlier release must neither read nor write an index that it may compute otherwise. So the stored
-// expressions get a prefix that it cannot parse.
-[[nodiscard]] Table with_fences(Table table, const Catalog& catalog);
+// To keep earlier releases from an index, 0.6.0 stored its first part as a prefix that they cannot parse,
+// that part's length, a colon, the part and the predicate. This gives both their true text back.
 void remove_fences(Index& index);
 
 }  // namespace tideline::sql

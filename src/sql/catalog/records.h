@@ -9,7 +9,7 @@ namespace tideline::sql {
 
 // The first byte of each key in the catalog's tree. Kinds are loaded in this order.
 enum class ObjectKind : char {
-  kUpgradeMark = 'a',  // See ddl/release_gate.h.
+  kUpgradeMark = 'a',  // See Catalog::has_upgrade_mark().
   kRoutine = 'b',
   kCasing = 'c',
   kType = 'd',

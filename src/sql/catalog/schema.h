@@ -342,7 +342,7 @@ struct Catalog {
   std::uint64_t version = 0;       // The committed version that this is, or that its changes started from.
   std::string shard_id;            // Empty before the first primary has created the catalog.
   Casing casing = Casing::kAscii;  // Fixed when the catalog is created. Releases before 0.5.0 stored none.
-  bool upgraded = false;           // See ddl/release_gate.h.
+  bool upgraded = false;           // See has_upgrade_mark().
   std::map<Oid, std::shared_ptr<const Table>> tables;
   std::map<Oid, std::shared_ptr<const Sequence>> sequences;
   std::map<Oid, std::shared_ptr<const View>> views;
@@ -363,8 +363,8 @@ struct Catalog {
   mutable Mutex listing_mutex;
   mutable std::shared_ptr<const Listing> listing;  // See system/objects.h.
 
-  // Whether no node of 0.4.0 can load it.
-  [[nodiscard]] bool shuts_out_last_release() const { return upgraded || casing != Casing::kAscii; }
+  // Without the mark 0.4.0 would load this catalog and skip its triggers, and 0.6.0 would hold features back.
+  [[nodiscard]] bool has_upgrade_mark() const { return upgraded || casing != Casing::kAscii; }
   [[nodiscard]] bool grants_temporary(Oid grantee) const {
     return temporary_exceptions.contains(grantee) != (grantee == kEveryRole);
   }

@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "sql/catalog/polymorphism.h"
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/routines.h"
 #include "sql/expr/function.h"
 #include "sql/expr/user_aggregates.h"
@@ -97,7 +96,6 @@ void create_aggregate(SchemaChange& change, const Node& node) {
     throw unsupported("an aggregate of * or of an ordered set");
   Routine routine =
       begin_routine(change, NODES(statement, defnames), NODES(*statement.args[0]->list, items), false);
-  require_upgraded_shard(runtime, "CREATE AGGREGATE");
   routine.volatility = Volatility::kImmutable;
 
   const Options options = options_of(statement);

@@ -3,7 +3,6 @@
 #include "sql/catalog/polymorphism.h"
 #include "sql/catalog/stored_expressions.h"
 #include "sql/ddl/ddl.h"
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/expr/function.h"
@@ -337,7 +336,6 @@ void create_routine(SchemaChange& change, const Node& node) {
                       {"is_procedure", "replace", "funcname", "parameters", "return_type", "options"});
   Routine routine = begin_routine(change, NODES(statement, funcname), NODES(statement, parameters),
                                   statement.is_procedure != 0);
-  require_upgraded_shard(runtime, statement.is_procedure != 0 ? "CREATE PROCEDURE" : "CREATE FUNCTION");
   set_result(runtime, routine, statement.return_type);
   set_body(routine, NODES(statement, options));
   apply_routine_options(change, routine, NODES(statement, options));

@@ -33,7 +33,8 @@ void lock_tables(Runtime& runtime, const PgQuery__LockStmt& statement);
 // The name and value of a SET, as text. No value stands for DEFAULT.
 [[nodiscard]] std::optional<std::string> setting_value(const PgQuery__VariableSetStmt& statement);
 
-// Makes the catalog belong to this shard, with this superuser. False if it already did.
+// Makes the catalog belong to this shard, with this superuser, and gives one of 0.4.0 or earlier its upgrade
+// mark. False if nothing was left to do.
 bool adopt_catalog(txn::Transaction& transaction, const Catalog& catalog, const std::string& superuser,
                    const std::string& verifier, const std::string& shard_id);
 

@@ -6,7 +6,6 @@
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/table_history.h"
 #include "sql/ddl/ddl.h"
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/exec/reference.h"
 #include "sql/plan/planner.h"
@@ -466,13 +465,9 @@ void TableEditor::set_persistence(Persistence persistence) {
   if (table_.persistence == Persistence::kTemporary)
     throw SqlError(sqlstate::kInvalidTableDefinition,
                    "cannot change logged status of table \"{}\" because it is temporary", table_.name);
-  if (persistence == Persistence::kUnlogged) {
-    if (!table_.memberships.empty())
-      throw SqlError(sqlstate::kNotInPrerequisiteState,
-                     "cannot change table \"{}\" to unlogged because it is part of a publication",
-                     table_.name);
-    require_upgraded_shard(change_.runtime, "UNLOGGED");
-  }
+  if (persistence == Persistence::kUnlogged && !table_.memberships.empty())
+    throw SqlError(sqlstate::kNotInPrerequisiteState,
+                   "cannot change table \"{}\" to unlogged because it is part of a publication", table_.name);
   table_.persistence = persistence;
   for (const ForeignKey& key : table_.foreign_keys)
     require_lasting_parent(table_, lock_related(key.parent, txn::LockMode::kRead));

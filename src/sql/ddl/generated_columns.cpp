@@ -1,12 +1,10 @@
 // The generated columns of TableEditor. TableWriter computes their values.
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/expr/function.h"
 
 namespace tideline::sql {
 
 void TableEditor::set_generation(Column& column, const Node& expression) {
-  require_upgraded_shard(change_.runtime, "a generated column");
   column.default_value = bind(expression, &table_, "column generation expressions",
                               [&](ExprBinder& binder, const ExprPtr& value) {
                                 return binder.assign(value, column.type, column.name);

@@ -1,7 +1,6 @@
 // GRANT and REVOKE of privileges.
 #include <algorithm>
 
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/views.h"
 #include "sql/exec/temporary_ration.h"
@@ -166,12 +165,7 @@ class Grant {
 
   void apply(auto object, Privileges possible) {
     change_.require_owner(object, "relation");
-    Privileges named = privileges(possible);
-    // A node of 0.4.0 could not revoke it. While one may lead, ALL means what it does there.
-    if (granting() && statement_.n_privileges > 0 && (named & privilege::kTrigger) != 0 &&
-        !change_.catalog().shuts_out_last_release())
-      require_upgraded_shard(change_.runtime, "GRANT TRIGGER");
-    if (!change_.catalog().shuts_out_last_release()) named &= static_cast<Privileges>(~privilege::kTrigger);
+    const Privileges named = privileges(possible);
     for (const Oid grantee : grantees()) {
       if (grantee == object.owner && !granting()) throw unsupported("revoking an owner's own privileges");
       Privileges& held = object.grants[grantee];
@@ -197,12 +191,6 @@ void grant_privileges(SchemaChange& change, const PgQuery__GrantStmt& statement)
   if (type == "SCHEMA") return grant.on_schemas();
   if (type == "DATABASE") return grant.on_database();
   throw unsupported("a privilege on a " + type);
-}
-
-void require_some_right_to_write(const Runtime& runtime, const Catalog& in, std::string_view what) {
-  if (has_some_right_to_write(runtime, in)) return;
-  throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for {}", what)
-      .with_hint("Grant the role a right to write some table, or CREATE on some schema.");
 }
 
 }  // namespace tideline::sql

@@ -2,7 +2,6 @@
 #include "sql/catalog/old_patterns.h"
 #include "sql/catalog/partitions.h"
 #include "sql/ddl/namespaces.h"
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/exec/table_writer.h"
 #include "sql/expr/settings_read.h"
@@ -44,7 +43,6 @@ void TableEditor::partition_by(const PgQuery__PartitionSpec& spec) {
   if (strategy == "list" && spec.n_part_params > 1)
     throw SqlError(sqlstate::kInvalidObjectDefinition,
                    "cannot use \"list\" partition strategy with more than one column");
-  require_upgraded_shard(change_.runtime, "PARTITION BY");
   table_.partitioning = static_cast<Partitioning>(strategy[0]);
   for (const Node* node : NODES(spec, part_params)) {
     const PgQuery__PartitionElem& item = *node->partition_elem;

@@ -6,7 +6,6 @@
 #include "pages/pages.h"
 #include "sql/catalog/lock_numbers.h"
 #include "sql/catalog/publications.h"
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/expr/function.h"
 #include "sql/types/text.h"
@@ -280,7 +279,6 @@ void create(SchemaChange& change, const Node& node) {
   if (publication.all_tables) await_writers(change, publication);
   add_objects(change, publication, Objects(change, NODES(statement, pubobjects)));
   require_whole_partitioned_tables(change.catalog(), publication);
-  require_upgraded_shard(change.runtime, "CREATE PUBLICATION");
   date_name(change, publication);
   change.save(publication);
 }
@@ -388,7 +386,6 @@ void hold_off_wide_publications(SchemaChange& change) {
 
 void set_replica_identity(SchemaChange& change, Table& table, const PgQuery__ReplicaIdentityStmt& statement) {
   const auto identity = static_cast<ReplicaIdentity>(*statement.identity_type);
-  if (identity != ReplicaIdentity::kDefault) require_upgraded_shard(change.runtime, "REPLICA IDENTITY");
   table.replica_identity = identity;
   table.identity_index =
       identity == ReplicaIdentity::kIndex ? index_for_identity(change, table, statement.name).oid : 0;

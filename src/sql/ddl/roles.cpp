@@ -9,7 +9,6 @@
 #include "sql/catalog/subscriptions.h"
 #include "sql/catalog/view.h"
 #include "sql/ddl/ddl.h"
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/schema_change.h"
 #include "sql/types/text.h"
 
@@ -57,7 +56,7 @@ bool is_default(const PgQuery__DefElem& option) {
   return (name == "createdb" || name == "createrole" || name == "bypassrls") && !option_flag(option);
 }
 
-void apply_options(SchemaChange& change, StoredRole& role, NodeList options) {
+void apply_options(StoredRole& role, NodeList options) {
   std::set<std::string_view> given;
   for (const Node* node : options) {
     const PgQuery__DefElem& option = *node->def_elem;
@@ -72,7 +71,6 @@ void apply_options(SchemaChange& change, StoredRole& role, NodeList options) {
       role.superuser = option_flag(option);
     } else if (name == "isreplication") {
       role.replicates = option_flag(option);
-      if (role.replicates) require_upgraded_shard(change.runtime, "a role with REPLICATION");
     } else if (name == "addroleto") {
       for (const Node* group : NODES(*option.arg->list, items))
         set_membership(role, group->role_spec->rolename, true);
@@ -141,7 +139,7 @@ void create_role(SchemaChange& change, const PgQuery__CreateRoleStmt& statement)
   if (change.catalog().find_role(role.name) != nullptr) {
     throw SqlError(sqlstate::kDuplicateObject, "role \"{}\" already exists", role.name);
   }
-  apply_options(change, role, NODES(statement, options));
+  apply_options(role, NODES(statement, options));
   role.oid = change.new_oid();
   change.save(role);
 }
@@ -154,7 +152,7 @@ void alter_role(SchemaChange& change, const PgQuery__AlterRoleStmt& statement) {
   if (!own || !only_password) require_superuser(change, "alter");
   if (!only_password) change.lock_roles();
   StoredRole role = lock_role(change, *statement.role);
-  apply_options(change, role, NODES(statement, options));
+  apply_options(role, NODES(statement, options));
   if (own && change.user().superuser && !(role.superuser && role.can_login)) {
     throw SqlError(sqlstate::kInsufficientPrivilege, "a superuser cannot give up SUPERUSER or LOGIN")
         .with_hint("Have another superuser do it, so that one always remains.");

@@ -14,7 +14,6 @@
 #include "sql/ddl/index_needs.h"
 #include "sql/ddl/later_overloads.h"
 #include "sql/ddl/old_snapshots.h"
-#include "sql/ddl/release_gate.h"
 #include "sql/exec/shared_session.h"
 #include "sql/exec/temporary_ration.h"
 #include "sql/plan/planner.h"
@@ -221,7 +220,6 @@ Oid SchemaChange::make_temporary_schema() {
   require_own_session(runtime, "create temporary objects");
   if (runtime.temporary_schema == 0) runtime.settings.bind_privately(runtime.temporary_schema = new_oid());
   if (catalog().schemas.contains(runtime.temporary_schema)) return runtime.temporary_schema;
-  require_upgraded_shard(runtime, "a temporary object");
   Schema schema;
   schema.oid = runtime.temporary_schema;
   schema.name = fmt::format("{}_{}", kTemporarySchemaAlias, schema.oid);
@@ -230,11 +228,6 @@ Oid SchemaChange::make_temporary_schema() {
   (void)claim(kNoSchema, schema.name);
   save(schema);
   return schema.oid;
-}
-
-void SchemaChange::put(const Table& table) {
-  if (std::ranges::none_of(table.indexes, &Index::vouched_for)) return writer_.put(table);
-  writer_.put(with_fences(table, catalog()));
 }
 
 void SchemaChange::rely_on_schema(const Object& object) {
@@ -338,8 +331,6 @@ void SchemaChange::use_type(const NamedType& named, int location) {
   const TypeId type = named.type.id;
   if (!is_storable(type) || !has_fixed_fields(catalog(), type))
     throw unsupported(fmt::format("a column of type {}", type_name(named.type, &runtime)), location);
-  if (is_newly_storable(type))
-    require_upgraded_shard(runtime, fmt::format("storing type {}", type_name(type, &runtime)));
   std::set<Oid> definers;
   add_definer_of(named, definers);
   for (const Oid definer : definers) rely_on(definer);

@@ -134,7 +134,7 @@ class SchemaChange {
       if constexpr (std::same_as<T, Table> || std::same_as<T, UserType>)
         require_lasting_types(object, types_used_by(object));
     }
-    put(object);
+    writer_.put(object);
     runtime.catalog_changed_unshown();
   }
   void grant_temporary(Oid grantee, bool granted) {
@@ -155,8 +155,6 @@ class SchemaChange {
   std::map<Oid, std::vector<std::pair<Oid, Oid>>> untold_children;
 
  private:
-  void put(const auto& object) { writer_.put(object); }
-  void put(const Table& table);
   // As rely_on(), for its owner, its grantees and these relations.
   void rely_on_others(const Object& object, std::set<Oid> relations);
   // Those on a relation are tested under its lock, and so cannot be lost.
@@ -241,9 +239,6 @@ void alter_role_setting(SchemaChange& change, const PgQuery__AlterRoleSetStmt& s
 void drop_roles(SchemaChange& change, const PgQuery__DropRoleStmt& statement);
 void grant_roles(SchemaChange& change, const PgQuery__GrantRoleStmt& statement);
 void grant_privileges(SchemaChange& change, const PgQuery__GrantStmt& statement);
-// For what needs no right in PostgreSQL, but burdens the whole shard here. Throws 42501 unless the role has
-// some right to write or to create.
-void require_some_right_to_write(const Runtime& runtime, const Catalog& in, std::string_view what);
 // One whom the user may make an owner.
 Oid new_owner(SchemaChange& change, const PgQuery__RoleSpec& role);
 const StoredRole& find_role(SchemaChange& change, const PgQuery__RoleSpec& role);

@@ -4,7 +4,6 @@
 
 #include "sql/catalog/subscriptions.h"
 #include "sql/ddl/namespaces.h"
-#include "sql/ddl/release_gate.h"
 #include "sql/engine.h"
 #include "sql/subscriber.h"
 #include "sql/types/text.h"
@@ -253,7 +252,6 @@ class SubscriptionStatement {
                      "slot_name = NONE needs enabled = false and create_slot = false");
     if (creates_slot) require_no_block("CREATE SUBSCRIPTION ... WITH (create_slot = true)");
 
-    require_upgraded_shard(runtime_, "CREATE SUBSCRIPTION");
     claim_subscription_name(change, subscription.name);
     if (change.catalog().subscriptions.size() >= kMaxSubscriptions)
       throw SqlError(sqlstate::kLimitExceeded, "a shard has at most {} subscriptions", kMaxSubscriptions);

@@ -7,7 +7,6 @@
 #include "sql/catalog/successors.h"
 #include "sql/ddl/index_needs.h"
 #include "sql/ddl/publications.h"
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/triggers.h"
 #include "sql/parser/parser.h"
 
@@ -350,10 +349,6 @@ void TableEditor::store() {
       column.not_null_name = change_.choose_name(table_, column.name, "not_null", NameOf::kConstraint);
   }
   for (const Index& index : table_.indexes) {
-    if (std::ranges::any_of(index.parts, [](const KeyPart& part) {
-          return part.type == TypeId::kJsonb || is_newly_storable(part.type);
-        }))
-      require_upgraded_shard(change_.runtime, "an index on this type");
     if (index.tree == TreeId{}) hold_needs_of(change_, index);
   }
   limit_expressions(expressions_of(table_), expressions_of(before_));

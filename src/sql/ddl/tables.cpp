@@ -4,7 +4,6 @@
 #include "sql/catalog/partitions.h"
 #include "sql/ddl/partitions.h"
 #include "sql/ddl/publications.h"
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/triggers.h"
 
@@ -258,7 +257,6 @@ std::optional<Table> new_table(SchemaChange& change, const PgQuery__RangeVar& wr
   } else if (on_commit > PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP) {
     throw SqlError(sqlstate::kInvalidTableDefinition, "ON COMMIT can only be used on temporary tables");
   } else if (*written.relpersistence == 'u') {
-    require_upgraded_shard(change.runtime, "UNLOGGED");
     table.persistence = Persistence::kUnlogged;
   }
   if (on_commit == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DELETE_ROWS) table.on_commit = OnCommit::kDeleteRows;

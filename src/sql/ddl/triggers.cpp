@@ -5,7 +5,6 @@
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/triggers.h"
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/plan/planner.h"
 
@@ -127,7 +126,6 @@ void create(SchemaChange& change, const Node& node) {
     table.triggers.push_back(std::move(trigger));
   }
   limit_expressions(expressions_of(table), expressions_of(*change.catalog().find_table(table.oid)));
-  require_upgraded_shard(change.runtime, "CREATE TRIGGER");
   save_in_order(change, table, statement.trigname);
 }
 

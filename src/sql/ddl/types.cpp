@@ -1,7 +1,6 @@
 // Enums and composite types, and what they have in common with domains.
 #include <algorithm>
 
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/views.h"
 #include "sql/plan/view_text.h"
@@ -53,7 +52,6 @@ void create_composite(SchemaChange& change, const Node& node) {
   if (columns.size() > kMaxColumns)
     throw SqlError(sqlstate::kTooManyColumns, "types can have at most {} attributes", kMaxColumns);
   UserType type = new_type(change, {change.runtime, *node.composite_type_stmt->typevar});
-  require_upgraded_shard(change.runtime, "CREATE TYPE ... AS");
   if (type.oid < kDefinerLimit - kFirstShownDefiner) type.oid += kFirstShownDefiner;
   for (const Node* item : columns) {
     const PgQuery__ColumnDef& column = *item->column_def;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/ddl/release_gate.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/plan/view_recorder.h"
@@ -34,11 +33,6 @@ void release_views_if(SchemaChange& change, const std::function<bool(const View&
   }
 }
 
-void require_known_to_all_nodes(Runtime& runtime, Type type) {
-  if (!is_known_to_last_release(type.id))
-    require_upgraded_shard(runtime, "a view with type " + type_name(type, &runtime));
-}
-
 void name_columns(Runtime& runtime, View& view, const std::vector<OutputColumn>& given,
                   const std::vector<std::string>& names) {
   if (names.size() > given.size())
@@ -56,7 +50,6 @@ void name_columns(Runtime& runtime, View& view, const std::vector<OutputColumn>&
           holds_composites(type) &&
           find_user_type(*runtime.latest_catalog(), definer_of_row(type)) == nullptr)
         throw unsupported("a row that is of no composite type as a column of a view");
-      require_known_to_all_nodes(runtime, given[i].type);
       view.columns.push_back({name, given[i].type});
     } else if (view.columns[i].name != name ||
                !view.columns[i].takes(
@@ -147,9 +140,6 @@ View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStm
     name_columns(runtime, view, columns, strings_of(NODES(statement, aliases)));
     if (runtime.casing() != Casing::kAscii) collate_columns(view, before, columns);
     recorder.fill(view, *statement.query);
-    for (const Mention& mention : view.mentions) {
-      if (mention.kind == Mention::Kind::kLiteral) require_known_to_all_nodes(runtime, TypeId{mention.oid});
-    }
     if (lock_what_it_needs(change, view)) {
       require_same_meaning(runtime, view, recorder, columns);
       require_same_domains(change, before, columns);
@@ -342,7 +332,6 @@ Oid define_materialized_view(SchemaChange& change, const PgQuery__CreateTableAsS
 
   std::optional<Table> table = new_table(change, *into.rel, into.on_commit, statement.if_not_exists != 0);
   if (!table) return 0;
-  require_upgraded_shard(change.runtime, "a materialized view");
   if (table->persistence != Persistence::kPermanent || needs_temporary_relations(change, view))
     throw unsupported("a materialized view that is unlogged or temporary, or reads temporary relations,");
   static_cast<Object&>(view) = static_cast<const Object&>(*table);

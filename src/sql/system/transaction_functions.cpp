@@ -1,7 +1,6 @@
 // Transactions' ids, and messages for the consumers of changes.
 #include "sql/system/transaction_functions.h"
 #include "pages/pages.h"
-#include "sql/ddl/release_gate.h"
 #include "sql/engine.h"
 #include "sql/exec/row_notes.h"
 #include "sql/expr/function.h"
@@ -31,14 +30,9 @@ Value emit_message(const Call& call) {
   txn::Transaction& transaction = alone ? *alone : runtime.transaction;
   must(transaction.claim_id());
   const Lsn position = runtime.services.database.cache().log().end();
-  // Without the mark there is no slot. But one may be made before this transaction commits.
-  if (transactional && !runtime.latest_catalog()->shuts_out_last_release())
-    require_upgraded_shard(runtime, "pg_logical_emit_message");
-  if (runtime.latest_catalog()->shuts_out_last_release()) {
-    Bytes head;
-    Encoder(head).put(transactional ? kMessageNote : kLoneMessageNote).put(position).put_sized(call.text(1));
-    must(transaction.note(head, call[2].as_bytes()));
-  }
+  Bytes head;
+  Encoder(head).put(transactional ? kMessageNote : kLoneMessageNote).put(position).put_sized(call.text(1));
+  must(transaction.note(head, call[2].as_bytes()));
   if (alone) runtime.transaction.depend_on(must(alone->commit()));
   return position_value(position);
 }

@@ -83,9 +83,7 @@ Result<> Admission::catch_up(const std::stop_token& stop) {
 void Admission::await_unrivalled_primary(const std::stop_token& stop) {
   if (!node_.config.etcd_peers.contains(node_.config.name)) return;
   const auto may_serve = [this] {
-    return link_.last_report().gives_notice
-               ? node_.links.records.known()->seat(node_.config.name) == node_.standing.self()
-               : !link_.last_report().was_cut_off;
+    return node_.links.records.known()->seat(node_.config.name) == node_.standing.self();
   };
   const Instant named_by = now() + kNamingTime;
   for (Backoff pause(5ms, kDamageCheckGap); !may_serve() && !node_.service.instance()->failure();) {
