@@ -26,7 +26,7 @@ build: build/build.ninja
 
 build/build.ninja:
 	@scripts/install.sh build
-	cmake -G Ninja -B build
+	cmake -G Ninja -B build -DTIDELINE_BATCHES=ON
 
 # All that the tests run.
 programs: build/build.ninja
@@ -89,7 +89,7 @@ sanitize-thread: SANITIZERS := thread
 sanitize-address sanitize-thread:
 	@scripts/install.sh build run sanitize
 	@scripts/tools.sh minio
-	CC=clang-19 CXX=clang++-19 cmake -G Ninja -B build-$@ -DTIDELINE_SANITIZE=$(SANITIZERS)
+	CC=clang-19 CXX=clang++-19 cmake -G Ninja -B build-$@ -DTIDELINE_BATCHES=ON -DTIDELINE_SANITIZE=$(SANITIZERS)
 	ninja -C build-$@ -j $(JOBS)
 	@mkdir -p $(RESULTS)
 	ASAN_OPTIONS=intercept_memmem=0:print_legend=0 UBSAN_OPTIONS=print_stacktrace=1 TSAN_OPTIONS=halt_on_error=1:intercept_memmem=0 $(CTEST) build-$@

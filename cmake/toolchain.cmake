@@ -2,6 +2,12 @@ set(TIDELINE_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address
 # A profile saves 3 to 5% of a payment's processor time. It is off since it takes a second build and a
 # training run; `make package` turns it on. See journal/profile-guided-build.md.
 set(TIDELINE_PROFILE "" CACHE STRING "generate or use, as scripts/optimize.sh does")
+# Batches make a whole build two to three times as fast, but an edit then compiles up to sixteen files. So they
+# are off unless `make` sets up the build. See journal/ci-time.md.
+option(TIDELINE_BATCHES "Compile several files at once")
+if(TIDELINE_BATCHES)
+  include(${CMAKE_CURRENT_LIST_DIR}/batches.cmake)
+endif()
 
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release)
@@ -35,7 +41,9 @@ endif()
 
 find_program(CCACHE ccache)
 if(CCACHE)
-  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
+  # With these settings, clones in different folders share what they compile. Huge pages speed up the compiler.
+  set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1
+                                  GLIBC_TUNABLES=glibc.malloc.hugetlb=1 ${CCACHE})
 endif()
 find_program(MOLD mold)
 if(MOLD)
