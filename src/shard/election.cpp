@@ -282,11 +282,18 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
       return wait_because("automatic failover is paused; run `tideline resume` or `tideline failover`");
     }
   }
-  if (record.timeline == Timeline{} && report_of(reports, record.primary) == nullptr &&
-      mandate != Mandate::kAcceptDataLoss) {
+  const bool is_first_election = record.timeline == Timeline{};
+  if (is_first_election && mandate != Mandate::kAcceptDataLoss) {
+    const NodeReport* first = report_of(reports, record.primary);
     // A standby's copy of the record may be from before the first election ended.
-    return wait_because(
-        fmt::format("waiting for {} to start the shard, or for etcd to show that it did", record.primary));
+    if (first == nullptr)
+      return wait_because(
+          fmt::format("waiting for {} to start the shard, or for etcd to show that it did", record.primary));
+    // No write waits yet, so a short stall must not decide which machine a new shard starts on.
+    if (first != own && mandate == Mandate::kNone && could_lead(record, *first, reports))
+      return wait_because(
+          fmt::format("waiting for {} to start the shard; if it cannot, run `tideline failover --to {}`",
+                      first->name, self));
   }
   if (const Names needed = still_needed(record, reports, lost);
       !needed.empty() && mandate != Mandate::kAcceptDataLoss && !may_abandon_timeline(record, reports)) {
@@ -329,7 +336,8 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
         "waiting for another node to lead, or to save writes with; in another zone, if there is one. If all "
         "such are lost for good, run `tideline failover --accept-data-loss` and remove them");
   }
-  const bool unrivalled = mandate != Mandate::kNone || record.paused;
+  const bool unrivalled =
+      mandate != Mandate::kNone || record.paused || (is_first_election && self == record.primary);
   return {.verdict = Candidacy::Verdict::kClaim, .rank = unrivalled ? 0 : rank_of(record, *own, reports)};
 }
 

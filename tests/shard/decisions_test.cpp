@@ -302,6 +302,19 @@ TEST(Candidacy, ARecordFromBeforeTheFirstElectionIsNotTakenToMeanThatNoneHappene
   EXPECT_THAT(waiting.reason, HasSubstr("n1 to start the shard, or for etcd to show that it did"));
 }
 
+TEST(Candidacy, TheFirstMemberStartsTheShardUnlessItCannotOrAnOperatorChoosesAnother) {
+  const ShardRecord fresh = ShardRecord::fresh("main", five_nodes().members);
+  std::vector<NodeReport> reports = {{.name = "n1", .sound = true, .short_of_room = true},
+                                     {.name = "n2", .sound = true},
+                                     {.name = "n3", .sound = true}};
+  EXPECT_EQ(candidacy("n1", reports, fresh).verdict, Verdict::kClaim);
+  EXPECT_EQ(candidacy("n1", reports, fresh).rank, 0);
+  EXPECT_THAT(candidacy("n2", reports, fresh).reason, HasSubstr("failover --to n2"));
+  EXPECT_EQ(candidacy("n2", reports, fresh, Mandate::kTakeOver).verdict, Verdict::kClaim);
+  reports[0].sound = false;
+  EXPECT_EQ(candidacy("n2", reports, fresh).verdict, Verdict::kClaim);
+}
+
 TEST(Candidacy, TheLastNodeLeftDoesNotClaim) {
   ShardRecord record = five_nodes();
   record.sync_set = {"n2"};

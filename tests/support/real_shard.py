@@ -57,9 +57,6 @@ class Machines(Shard):
         self.run("status", "--wait", "90s")
         for node in ("n1", "n2", "n3"):  # Two are enough for the above.
             harness.eventually("etcd is whole", lambda node=node: self.started_in_etcd(node) == 3)
-        if self.primary() != "n1":  # It has only a head start in the first election.
-            self.run("switchover", "--to", "n1")
-            self.run("status", "--wait", "90s")
 
     def started_in_etcd(self, node):
         """How many members of etcd have started, as far as this node's knows."""
