@@ -131,12 +131,12 @@ Result<> reconfigure(const LocalShard& shard, const UpFlags& flags) {
   return shard.change_settings(flags.all_settings());
 }
 
-// Gives nothing if etcd answers but has no record.
-Result<std::optional<ShardRecord>> await_etcd(const LocalShard& shard, const ShardLink& link) {
+// Gives etcd's first answer, which may be that the record is missing or cannot be used.
+Result<Result<ShardRecord>> await_etcd(const LocalShard& shard, const ShardLink& link) {
   for (const Instant deadline = now() + 60s;; sleep_for(10ms)) {
-    const auto record = link.store().read(link.config().shard);
-    if (record) return *record;
-    if (record.error().code == ErrorCode::kNotFound) return std::nullopt;
+    Result<ShardRecord> record = link.store().read(link.config().shard);
+    if (record || record.error().code != ErrorCode::kUnavailable)
+      return Result<Result<ShardRecord>>(std::in_place, std::move(record));
     if (!shard.etcd().pid()) return fail(shard.etcd().obituary());
     if (now() > deadline) return fail(record.error().context("waiting for etcd"));
   }
@@ -152,7 +152,8 @@ Result<ShardRecord> register_shard(const LocalShard& shard, const ShardLink& lin
 // Gives the members' names.
 Result<std::vector<std::string>> start_all(const LocalShard& shard, const ShardLink& link) {
   TRY(shard.start_etcd());
-  std::optional<ShardRecord> record = TRY(await_etcd(shard, link));
+  Result<ShardRecord> record = TRY(await_etcd(shard, link));
+  if (!record && record.error().code != ErrorCode::kNotFound) return fail(record.error());
   if (const Path registered = shard.dir() / kRegisteredFile; !path_exists(registered)) {
     if (!record) record = TRY(register_shard(shard, link));
     TRY(replace_file(registered, record->id + "\n"));
@@ -202,6 +203,10 @@ Result<> start(const std::string& dir, const std::string& name, const Settings& 
   const LocalShard shard = TRY(existing_shard(dir));
   const File lock = TRY(shard.lock());
   TRY(name == shard.etcd().name() ? shard.start_etcd() : shard.start_node(name, settings));
+  if (name == shard.etcd().name()) {
+    const ShardLink link = TRY(ShardLink::open(ShardChoice{.dir = dir}));
+    if (const auto answer = await_etcd(shard, link); !answer) return fail(answer.error());
+  }
   const auto pid = shard.process(name).pid();
   if (!pid) return fail(shard.process(name).obituary());
   fmt::print("{} is running (pid {}).\n", name, *pid);

@@ -1,4 +1,5 @@
 import json
+import os
 import shutil
 import signal
 import ssl
@@ -9,7 +10,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from harness import PROGRAM, Payments, position, sql
+from harness import PROGRAM, SMALL, Payments, eventually, free_ports, position, set_flags, sql
 
 
 def test_status_has_the_promised_fields(shard):
@@ -56,6 +57,43 @@ def test_status_and_commits_go_on_while_a_node_is_frozen_and_etcd_is_away(shard)
     assert status["primary"] == "n1" and status["etcd_error"]
     assert [node["state"] for node in status["nodes"]] == ["primary", "standby", "down"]
     sql(status["conninfo"], Payments.TABLE)
+
+
+def test_starting_etcd_returns_once_it_answers(lone_node, folder):
+    late = folder / "etcd"
+    late.write_text(f'#!/bin/sh\nsleep 3\nexec {shutil.which("etcd")} "$@"\n')
+    late.chmod(0o755)
+    lone_node.run("cluster", "stop", "etcd")
+    lone_node.run("cluster", "start", "etcd", env={"PATH": f"{folder}:{os.environ['PATH']}"})
+    lone_node.run("pause")
+
+    late.write_text("#!/bin/sh\nsleep 1\necho its disk is gone\n")
+    lone_node.run("cluster", "stop", "etcd")
+    done = lone_node.run(
+        "cluster", "start", "etcd", env={"PATH": f"{folder}:{os.environ['PATH']}"}, check=False
+    )
+    assert done.returncode == 1 and "its disk is gone" in done.stderr
+
+
+@pytest.mark.parametrize("leader", ["n1", "n3"])
+def test_the_others_wait_for_the_first_member_unless_an_operator_chooses(new_shard, leader):
+    shard = new_shard()
+    flags = ["--standbys", 2, "--port", free_ports(), *set_flags(SMALL)]
+    shard.run("cluster", "up", *flags, env={"TIDELINE_FAULTS": "election.before_claim=crash"}, check=False)
+    shard.down()
+    shard.run("cluster", "start", "etcd")
+    shard.run("cluster", "start", "n1", env={"TIDELINE_FAULTS": "election.before_claim=fail"})
+    for name in ("n2", "n3"):
+        shard.run("cluster", "start", name)
+    eventually(
+        "both wait", lambda: all(f"failover --to {each}" in shard.reason(each) for each in ("n2", "n3"))
+    )
+    if leader == "n1":
+        shard.run("cluster", "stop", "n1")
+        shard.run("cluster", "start", "n1")
+    else:
+        shard.run("failover", "--to", leader)
+    assert shard.primary() == leader
 
 
 def test_nothing_gets_in_without_credentials_and_none_leak(shard):

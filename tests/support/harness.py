@@ -202,8 +202,21 @@ class LocalShard(Shard):
         self.run("cluster", "up", "--standbys", standbys, "--port", free_ports(), *flags, *words)
         return self
 
+    def node(self, name):
+        """A stall of the machine makes `status` call a node down, and leave out its fields.
+
+        A node that is stopped or frozen is known by its process, and has another reason.
+        """
+
+        def heard():
+            node = Shard.node(self, name)
+            stalled = node["state"] == "down" and "did not answer in time" in node["reason"]
+            return not stalled and node
+
+        return eventually(f"{name} answers, or has stopped", heard)
+
     def await_etcd(self):
-        """`cluster start etcd` returns before it listens, and no command waits for that."""
+        """In 0.6.0, `cluster start etcd` returns before it listens."""
         eventually("etcd answers", lambda: "etcd at " not in (self.status()["etcd_error"] or ""))
 
     def pid(self, name):
