@@ -13,9 +13,11 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 MOST_FILES, MOST_BYTES = 16, 100_000  # Larger batches gain little, and need more memory.
+PARTS_AT_ONCE = 4  # Or the whole build would wait for a batch that has failed.
 SUFFIX = ".batch.cpp"
 NOT_CODE = re.compile(
     r'//[^\n]*|/\*.*?\*/|R"(\w*)\(.*?\)\1"|"(?:\\.|[^"\\\n])*"|\b\d[\w\']*|\'(?:\\.|[^\'\\\n])+\'|^#include[^\n]*',
@@ -125,16 +127,19 @@ def write(folder: Path, paths: list[Path]) -> Iterator[Path]:
 def compile_alone(command: list[str], sources: list[str]) -> int:
     """Makes the batch's object, and its list of headers, from those of its files."""
     output, listing = (command[command.index(flag) + 1] for flag in ("-o", "-MF"))
-    with tempfile.TemporaryDirectory() as scratch:
-        objects, headers = [f"{scratch}/{number}.o" for number in range(len(sources))], []
-        for source, part in zip(sources, objects, strict=True):
-            words = command[:-1]
-            words[words.index("-o") + 1] = part
-            if status := subprocess.call([*words, source]):
-                return status
-            headers.append(Path(listing).read_text().partition(":")[2].strip())
+
+    def compile_part(source: str, part: Path) -> int:
+        words = command[:-1]
+        words[words.index("-o") + 1], words[words.index("-MF") + 1] = str(part), f"{part}.d"
+        return subprocess.call([*words, source])
+
+    with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(PARTS_AT_ONCE) as pool:
+        parts = [Path(scratch, f"{number}.o") for number in range(len(sources))]
+        if any(list(pool.map(compile_part, sources, parts))):
+            return 1
+        headers = [Path(f"{part}.d").read_text().partition(":")[2].strip() for part in parts]
         Path(listing).write_text(f"{output}: {command[-1]} {' '.join(headers)}\n")
-        return subprocess.call(["ld", "-r", "-o", output, *objects])
+        return subprocess.call(["ld", "-r", "-o", output, *parts])
 
 
 def compile_file(command: list[str]) -> int:
