@@ -16,6 +16,9 @@ do_without() {
 build_release() {
   local folder=.cache/released/$1 commit=$2
   [[ -x $folder/tideline ]] && return
+  # All of a user's clones share the program. One that has lost a library to an upgrade is built again.
+  local kept=${XDG_CACHE_HOME:-$HOME/.cache}/tideline/released/$commit
+  "$kept" --version &>/dev/null && install -D "$kept" "$folder/tideline" && return
   if [[ ! -e .git ]] || ! git -c safe.directory="$PWD" cat-file -e "$commit^{commit}" 2>/dev/null; then
     do_without "commit ${commit:0:7} is not in this copy's history"
     return
@@ -23,10 +26,12 @@ build_release() {
 
   rm -rf "$folder" && mkdir -p "$folder/source"
   git -c safe.directory="$PWD" archive "$commit" | tar -x -C "$folder/source"
-  if cmake -G Ninja -S "$folder/source" -B "$folder/source/build" &&
+  if cmake -G Ninja -S "$folder/source" -B "$folder/source/build" \
+    -DCMAKE_PROJECT_INCLUDE="$PWD/cmake/batches.cmake" &&
     ninja -C "$folder/source/build" -j "${JOBS:-$(scripts/jobs.sh)}" tideline; then
     mv "$folder/source/build/bin/tideline" "$folder/"
     rm -rf "$folder/source"
+    install -D "$folder/tideline" "$kept.$$" && mv "$kept.$$" "$kept"
   else
     do_without "commit ${commit:0:7} does not build"
   fi
