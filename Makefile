@@ -1,7 +1,8 @@
 # Each target installs what a fresh Debian 12 machine lacks. ARGS goes to the demo, the benchmarks,
 # pytest, scripts/stress.py, the torture run or scripts/lint.sh.
-.PHONY: build programs check test test-cpp test-python stress torture demo bench package plain-package lint \
-  sanitize sanitize-address sanitize-thread clean
+.PHONY: tools build programs check test test-cpp test-python test-unhurried test-disk test-memory stress torture \
+  demo bench package plain-package lint sanitize sanitize-address sanitize-thread programs-address \
+  programs-thread clean
 .NOTPARALLEL:
 
 ifndef JOBS
@@ -28,9 +29,14 @@ build/build.ninja:
 	@scripts/install.sh build
 	cmake -G Ninja -B build -DTIDELINE_BATCHES=ON
 
+# All that .ci/run needs, so that its steps install nothing side by side.
+tools:
+	@scripts/install.sh build run test package lint sanitize
+	@scripts/tools.sh postgres minio ruff mypy
+
 # All that the tests run.
 programs: build/build.ninja
-	@scripts/install.sh build run test package lint
+	@scripts/install.sh build run test package lint sanitize
 	@scripts/tools.sh postgres minio
 	@scripts/node_pg.sh
 	@scripts/released.sh
@@ -47,6 +53,10 @@ test-cpp: programs
 
 test-python: programs
 	$(PYTEST) $(ARGS)
+
+# The three parts of test-python. See tests/support/lanes.py.
+test-unhurried test-disk test-memory: programs
+	$(PYTEST) --lane $(@:test-%=%) $(ARGS)
 
 stress: build/build.ninja
 	@scripts/install.sh build run test
@@ -83,14 +93,16 @@ lint:
 	scripts/lint.sh $(ARGS)
 
 sanitize: sanitize-address sanitize-thread
-sanitize-address: SANITIZERS := address,undefined
-sanitize-thread: SANITIZERS := thread
-# ASan's memmem checks the whole text at each search, which makes one test quadratic.
-sanitize-address sanitize-thread:
+programs-address: SANITIZERS := address,undefined
+programs-thread: SANITIZERS := thread
+programs-address programs-thread: programs-%:
 	@scripts/install.sh build run sanitize
 	@scripts/tools.sh minio
-	CC=clang-19 CXX=clang++-19 cmake -G Ninja -B build-$@ -DTIDELINE_BATCHES=ON -DTIDELINE_SANITIZE=$(SANITIZERS)
-	ninja -C build-$@ -j $(JOBS)
+	CC=clang-19 CXX=clang++-19 cmake -G Ninja -B build-sanitize-$* -DTIDELINE_BATCHES=ON -DTIDELINE_SANITIZE=$(SANITIZERS)
+	ninja -C build-sanitize-$* -j $(JOBS)
+
+# ASan's memmem checks the whole text at each search, which makes one test quadratic.
+sanitize-address sanitize-thread: sanitize-%: programs-%
 	@mkdir -p $(RESULTS)
 	ASAN_OPTIONS=intercept_memmem=0:print_legend=0 UBSAN_OPTIONS=print_stacktrace=1 TSAN_OPTIONS=halt_on_error=1:intercept_memmem=0 $(CTEST) build-$@
 

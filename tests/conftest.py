@@ -1,3 +1,4 @@
+import contextlib
 import functools
 import os
 import shutil
@@ -6,6 +7,7 @@ import tempfile
 import urllib.request
 from pathlib import Path
 
+import lanes
 import pytest
 from harness import NO_HTTP_ANSWER, STEADY, LocalShard, eventually, require_tool, skip_outside_ci, tideline
 from postgres import running_postgres
@@ -13,7 +15,7 @@ from real_shard import Machines
 from samples import Sample
 from stored_shards import STORED, start_on, unpack
 
-from bench.tools import SCRATCH, cores, free_ports, memory_mb, ports_returned
+from bench.tools import SCRATCH, free_ports, keep_logs, ports_returned
 
 # Begun first, so that no long test is left to run alone at the end. See pytest's --durations.
 LONGEST_FIRST = (
@@ -32,18 +34,26 @@ LONGEST_FIRST = (
     "test_model.py",
     "tests/cluster/",
 )
-# A test may run five nodes and their load, and write a few GB.
-CORES_A_WORKER, MEMORY_MB_A_WORKER, DISK_BYTES_A_WORKER = 3, 4096, 3 * 10**9
+FAILED = pytest.StashKey[bool]()
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--lane", choices=[*filter(None, lanes.WORKERS_A_CORE)], help="see tests/support/lanes.py"
+    )
 
 
 @pytest.hookimpl(optionalhook=True)
-def pytest_xdist_auto_num_workers():
-    room = shutil.disk_usage(SCRATCH).free // DISK_BYTES_A_WORKER
-    return max(1, min(cores() // CORES_A_WORKER, memory_mb() // MEMORY_MB_A_WORKER, room))
+def pytest_xdist_auto_num_workers(config):
+    return lanes.workers_for(config.getoption("lane"))
 
 
 @pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
+def pytest_collection_modifyitems(config, items):
+    if lane := config.getoption("lane"):
+        config.hook.pytest_deselected(items=[item for item in items if lanes.lane_of(item.nodeid) != lane])
+        items[:] = [item for item in items if lanes.lane_of(item.nodeid) == lane]
+
     def rank(item):
         matches = (index for index, name in enumerate(LONGEST_FIRST) if name in item.nodeid)
         return next(matches, len(LONGEST_FIRST))
@@ -52,9 +62,10 @@ def pytest_collection_modifyitems(items):
 
 
 @pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport(call):
+def pytest_runtest_makereport(item, call):
     """Begins each failure with its cause, since only the start of a long report may be kept."""
     report = (yield).get_result()
+    item.stash[FAILED] = report.failed or item.stash.get(FAILED, False)
     if report.failed and call.excinfo:
         first, *rest = call.excinfo.exconly().splitlines()
         cause = [first, *getattr(call.excinfo.value, "__notes__", []), *rest][:3]
@@ -76,39 +87,60 @@ def ports():
         yield
 
 
-@pytest.fixture(scope="session", autouse=True)
-def run_dirs():
+@contextlib.contextmanager
+def own_run_dir(scratch):
     """In place of /run/tideline, where killed nodes would leave files, and copies of a shard would meet."""
     with (
-        tempfile.TemporaryDirectory(prefix="tideline-run-", dir=SCRATCH) as path,
+        tempfile.TemporaryDirectory(prefix="tideline-run-", dir=scratch) as parent,
         pytest.MonkeyPatch.context() as patch,
     ):
-        os.chmod(path, 0o1777)  # Some nodes run as another user.
-        patch.setenv("TIDELINE_RUN_DIR", path)
-        patch.setenv("TIDELINE_MARK_DIR", path)
+        path = Path(parent, "run")  # A test may remove it, or put a file in its place.
+        path.mkdir()
+        for each in (parent, path):
+            os.chmod(each, 0o1777)  # Some nodes run as another user.
+        patch.setenv("TIDELINE_RUN_DIR", str(path))
+        patch.setenv("TIDELINE_MARK_DIR", str(path))
         yield path
 
 
+@pytest.fixture(scope="session", autouse=True)
+def run_dirs():
+    """For the fixtures that outlast a test."""
+    with own_run_dir(SCRATCH):
+        yield
+
+
 @pytest.fixture(autouse=True)
-def run_dir(run_dirs, monkeypatch):
+def run_dir(request):
     """All that the machine knows of a single node's position, in memory and on disk."""
-    path = Path(tempfile.mkdtemp(dir=run_dirs))
-    path.chmod(0o1777)
-    monkeypatch.setenv("TIDELINE_RUN_DIR", str(path))
-    monkeypatch.setenv("TIDELINE_MARK_DIR", str(path))
-    return path
+    with own_run_dir(lanes.scratch_for(request.node.nodeid)) as path:
+        yield path
+
+
+def keep_evidence(path):
+    """A failure may never come again, so its files outlast the run."""
+    kept = keep_logs(path)
+    disk = shutil.disk_usage(kept)
+    size = sum(file.lstat().st_blocks * 512 for file in path.rglob("*"))
+    if disk.free > disk.total // 8 or size < 10**6:  # Many failures must not fill the disk, and cause more.
+        subprocess.run(["cp", "--archive", "--one-file-system", "--sparse=always", path, kept / "folder"])
+    return kept
 
 
 @pytest.fixture
-def folder():
-    """Scratch space on a real disk. What the processes in it logged is shown if the test fails."""
-    path = Path(tempfile.mkdtemp(prefix="tideline-test-", dir=SCRATCH))
+def folder(request):
+    """Scratch space, where lanes.py says. If the test fails, its logs are shown and its files are kept."""
+    path = Path(tempfile.mkdtemp(prefix="tideline-test-", dir=lanes.scratch_for(request.node.nodeid)))
     yield path
     holds = []
     for log in sorted([*path.glob("*.log"), *path.glob("*/*.log")]):
         text = log.read_text(errors="replace")
         print(f"--- {log.relative_to(path)}\n{text[-4000:]}")
         holds += [line for line in text.splitlines() if "worker.held" in line]
+    if holds or request.node.stash.get(FAILED, False):
+        kept = keep_evidence(path)
+        (kept / "test").write_text(request.node.nodeid + "\n")
+        print(f"--- Its files are kept in {kept}")
     shutil.rmtree(path)
     assert not holds, "a session kept its worker from others; see src/runtime/holds.h"
 

@@ -8,13 +8,14 @@ import pytest
 from harness import ROOT
 
 MAKEFILE = f"""
-programs plain-package sanitize-thread:
+tools programs programs-address programs-thread plain-package:
+sanitize-thread test-cpp test-unhurried test-disk:
 lint:
 \t@test ! -e broken || {{ echo 'a.cpp:1:1: error: unguarded'; seq 100; false; }}
 sanitize-address:
 \t@test ! -e broken || ctest --output-junit $(CURDIR)/build/results/$@.xml
-test:
-\t@{sys.executable} -m pytest --junitxml build/results/test-python.xml
+test-memory:
+\t@{sys.executable} -m pytest --junitxml build/results/$@.xml
 """
 CPP_OUTPUT = """[ RUN      ] Log.Passes
 [       OK ] Log.Passes (0 ms)
@@ -36,7 +37,6 @@ def project(tmp_path):
     for name in (".ci/run", "scripts/failures.py", "scripts/jobs.sh"):
         (tmp_path / name).parent.mkdir(exist_ok=True)
         shutil.copy(ROOT / name, tmp_path / name)
-    (tmp_path / "scripts/install.sh").symlink_to(shutil.which("true"))
     (tmp_path / "Makefile").write_text(MAKEFILE)
     (tmp_path / "output").write_text(CPP_OUTPUT)
     (tmp_path / "CTestTestfile.cmake").write_text('add_test(log/1 /bin/sh -c "cat output; seq 100; false")')
@@ -57,7 +57,7 @@ def test_every_step_runs_and_the_end_names_each_failure_with_its_cause(project):
         "FAILED lint",
         "FAILED sanitize-address: log/1 Log.Crashes (never ended)",
         "FAILED sanitize-address: log/1 Log.Fails",
-        "FAILED test: test_books.py::test_fails",
+        "FAILED test-memory: test_books.py::test_fails",
     ]
     for cause in ("error: unguarded", "log_test.cpp:7", "heap-use-after-free", "a payment is gone"):
         assert cause in end
@@ -68,3 +68,10 @@ def test_an_earlier_runs_failure_is_forgotten(project):
     (project / "build/results/failed").write_text("lint\n")
     done = run_ci(project)
     assert done.returncode == 0 and "2 passed" in done.stdout, done
+
+
+def test_a_failed_build_fails_the_run_and_its_tests_are_left_out(project):
+    (project / "Makefile").write_text(MAKEFILE + "programs:\n\t@false\n")
+    done = run_ci(project)
+    assert done.returncode == 1 and "FAILED programs" in done.stdout
+    assert "test-memory took" not in done.stdout and "sanitize-address took" in done.stdout
