@@ -32,12 +32,19 @@ enum class ErrorCode : std::uint8_t {
   kTooLarge,  // Past a stated limit.
 };
 
+enum class ErrorCause : std::uint8_t;  // In error_cause.h, so that a new one rebuilds little.
+
 struct Error {
-  ErrorCode code;
-  std::string message;  // The cause and, where a person can act, the next step.
+  ErrorCode code{};
+  ErrorCause cause{};
+  std::string message;  // What went wrong and, where a person can act, the next step.
+
+  Error() = default;
+  Error(ErrorCode kind, std::string text, ErrorCause why = {})
+      : code(kind), cause(why), message(std::move(text)) {}
 
   [[nodiscard]] Error context(std::string_view doing) const {
-    return {code, fmt::format("{}: {}", doing, message)};
+    return {code, fmt::format("{}: {}", doing, message), cause};
   }
 };
 

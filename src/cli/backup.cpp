@@ -373,9 +373,9 @@ Result<> verify(const BackupFlags& flags) {
   for (const std::string& problem : report.problems) problems += "\n  " + printable(problem);
   return fail(ErrorCode::kCorrupt,
               "verification failed:{}\nPut right what is named, or take a new full backup{}", problems,
-              problems.contains("has a gap") ? ". A gap that cannot be filled stays a failure until "
-                                               "`tideline backup expire` has removed the backups before it"
-                                             : "");
+              report.has_gap ? ". A gap that cannot be filled stays a failure until "
+                               "`tideline backup expire` has removed the backups before it"
+                             : "");
 }
 
 Result<> init(const BackupFlags& flags) {

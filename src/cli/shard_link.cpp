@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "base/error_cause.h"
 #include "cli/output.h"
 #include "node/node.h"
 #include "runtime/promise.h"
@@ -195,8 +196,7 @@ NodeView ShardLink::look_at(const Member& member) const {
     return {.member = member,
             .silence = status.error().message,
             .mistrust = status.error().code == ErrorCode::kDenied,
-            .stopped =
-                !is_local && status.error().message.ends_with(std::generic_category().message(ECONNREFUSED))};
+            .stopped = !is_local && failed_for(ErrorCause::kConnectionRefused, status)};
   }
   if (status->value("name", "") != member.name)
     return {.member = member, .silence = "another node has its address"};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "base/error_cause.h"
 #include "cli/commands.h"
 #include "cli/old_copy.h"
 #include "cli/output.h"
@@ -128,7 +129,7 @@ void add_repository(Json& report, const Config& config, const NodeView* primary)
   report["pins"] = Json::array();
   add_losses(report["problems"], seen ? seen->losses : known);
   if (!seen) {
-    if (count != 0 && seen.error().message.contains("is an old copy")) {
+    if (count != 0 && failed_for(ErrorCause::kOldCopy, seen)) {
       report["repo_error"] = fmt::format("the primary uses {}, and this is no other name for it",
                                          printable(told("last_repo").at("url").get<std::string>()));
       report["problems"].push_back(fmt::format(

@@ -21,9 +21,6 @@ namespace tideline {
 
 class PageCache;
 
-// Begins the kTooLarge of a client that finds every frame pinned. It passes.
-inline constexpr std::string_view kNoFrameLeft = "every page of the cache is in use";
-
 // Keeps a page in memory.
 class PagePin {
  public:

@@ -51,7 +51,7 @@ class PageCache {
   // Under replay, pages are at different positions. pin() then first waits until replay has passed
   // every page that this thread has read. A reader that holds one latch at a time, and pins anew
   // before each, therefore sees time move only forwards, as it would on a primary.
-  // A client's wait for a frame ends with the error of its Reading::check_interrupt, or with kNoFrameLeft.
+  // A client's wait for a frame ends with the error of its Reading::check_interrupt, or as kNodeBusy.
   [[nodiscard]] Result<PagePin> pin(PageId id);
   // For a page that must have been written. Zeros pass for a page that never was, but they are also what
   // a failing disk gives; here they count as damage.

@@ -1,6 +1,7 @@
 // How FrameTable, of pages/frame_table.h, comes by free frames.
 #include <sys/mman.h>
 
+#include "base/error_cause.h"
 #include "pages/frame_table.h"
 #include "runtime/wait_times.h"
 #include "runtime/workers.h"
@@ -105,8 +106,9 @@ Result<> FrameTable::reason_to_give_up() const {
   if (!check_interrupt) return {};
   TRY((*check_interrupt)());
   if (deadlocked_for() < kWaitSlice) return {};
-  return fail(ErrorCode::kTooLarge, "{}; try again when other transactions have ended, or raise cache_size",
-              kNoFrameLeft);
+  return fail(
+      ErrorCode::kTooLarge, ErrorCause::kNodeBusy,
+      "every page of the cache is in use; try again when other transactions have ended, or raise cache_size");
 }
 
 // Frames that are dirty, or being read, wait for the disk or a standby, which is no deadlock.

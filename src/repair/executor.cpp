@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "base/memory.h"
 #include "log/segment_headers.h"
+#include "log/unfinished_work.h"
 #include "repair/kept_values.h"
 #include "repair/pages_past.h"
 #include "runtime/fault.h"
@@ -104,7 +105,7 @@ Result<> Repair::cut_before_rewind() {
   TRY(set_log_aside(shared.end < shared.start ? std::nullopt : std::optional(shared), rewind.fork));
   if (!listed) return {};
   return control.update([&](ControlState& state) {
-    state.unusable_because = kRewindsBesideLog;
+    mark_unfinished(state, UnfinishedWork::kRewindBesideLog);
     state.rewind_from = rewind.fork;
   });
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/unfinished_work.h"
+
 namespace tideline {
 namespace {
 
@@ -82,8 +84,9 @@ bool mark_holds(const RepairFacts& facts) {
 // Its stored list still names every page that differs, unless saved changes were given up since.
 bool resumes_rewind(const RepairFacts& facts) {
   const ControlState& state = facts.state;
-  return state.condition == Condition::kResyncing && state.unusable_because == kRewindsBesideLog &&
-         facts.log_end && facts.resync == ResyncCause::kNone && fork_of(facts) >= state.rewind_from &&
+  return state.condition == Condition::kResyncing &&
+         unfinished_work(state) == UnfinishedWork::kRewindBesideLog && facts.log_end &&
+         facts.resync == ResyncCause::kNone && fork_of(facts) >= state.rewind_from &&
          state.history.newest().number >=
              std::max({facts.lossy_timeline, facts.restored_timeline, facts.rollback_timeline});
 }

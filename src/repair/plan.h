@@ -68,9 +68,6 @@ struct RepairPlan {
   CatchUpCosts costs;             // Where both were weighed.
 };
 
-// The reason in the control file of a node that says `resyncing` only since its rewind cut the log first.
-inline constexpr std::string_view kRewindsBesideLog = "its rewind has not finished";
-
 // Plan again after each repair, until no pages are to be copied.
 [[nodiscard]] RepairPlan plan_repair(const RepairFacts& facts);
 

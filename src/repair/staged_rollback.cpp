@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/memory.h"
 #include "log/data_folder.h"
+#include "log/unfinished_work.h"
 #include "pages/edit.h"
 #include "repair/diverged_log.h"
 #include "repair/page_copier.h"
@@ -12,7 +13,6 @@ namespace tideline {
 namespace {
 
 constexpr Format kPlanFormat{"TLROLLBK", 1};
-constexpr std::string_view kUnfinished = "a rollback of its pages did not finish";
 constexpr std::size_t kClearsInARecord = 16;
 
 Path folder_in(const Path& data_dir) { return data_dir / data_folder::kRollback; }
@@ -194,7 +194,7 @@ bool StagedRollback::has_begun(const ControlState& state) const {
 }
 
 bool StagedRollback::is_half_applied(const ControlState& state) {
-  return state.unusable_because == kUnfinished;
+  return unfinished_work(state) == UnfinishedWork::kRollback;
 }
 
 Result<> StagedRollback::apply(DataFolder& folder, CopyProgress& progress,
@@ -204,7 +204,7 @@ Result<> StagedRollback::apply(DataFolder& folder, CopyProgress& progress,
     TRY(write_discarded(control.data_dir(), *discarded));
   TRY(control.update([](ControlState& state) {
     state.condition = Condition::kUnusable;
-    state.unusable_because = kUnfinished;
+    mark_unfinished(state, UnfinishedWork::kRollback);
   }));
   TRY(fault_point("rollback.marked"));
   TRY(give_up_room(control.data_dir()));

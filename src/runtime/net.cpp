@@ -13,6 +13,7 @@
 #include <charconv>
 #include <system_error>
 
+#include "base/error_cause.h"
 #include "runtime/net_socket.h"
 #include "runtime/stand_in.h"
 #include "runtime/worker.h"
@@ -21,7 +22,11 @@ namespace tideline {
 namespace net {
 
 std::unexpected<Error> socket_error(int number, std::string_view doing) {
-  return fail(ErrorCode::kUnavailable, "{}: {}", doing, std::generic_category().message(number));
+  ErrorCause cause = ErrorCause::kNone;
+  if (number == ECONNREFUSED) cause = ErrorCause::kConnectionRefused;
+  if (number == ETIMEDOUT || number == EHOSTUNREACH || number == ENETUNREACH)
+    cause = ErrorCause::kUnreachable;
+  return fail(ErrorCode::kUnavailable, cause, "{}: {}", doing, std::generic_category().message(number));
 }
 
 Socket::~Socket() {

@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <array>
 
-#include "pages/access.h"
+#include "base/error_cause.h"
 #include "sql/client.h"
-#include "txn/writer_limit.h"
 
 namespace tideline::sql {
 namespace {
@@ -47,9 +46,7 @@ SqlState state_of(const Error& error) {
     case ErrorCode::kReadOnly:
       return sqlstate::kReadOnlyTransaction;
     case ErrorCode::kTooLarge:
-      return error.message.starts_with(txn::kTooManyWriters) || error.message.starts_with(kNoFrameLeft)
-                 ? kInsufficientResources
-                 : sqlstate::kLimitExceeded;
+      return error.cause == ErrorCause::kNodeBusy ? kInsufficientResources : sqlstate::kLimitExceeded;
   }
   return sqlstate::kInternalError;
 }

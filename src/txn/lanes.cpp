@@ -1,10 +1,10 @@
 #include "txn/lanes.h"
 
+#include "base/error_cause.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
 #include "runtime/workers.h"
 #include "txn/meta.h"
-#include "txn/writer_limit.h"
 
 namespace tideline::txn {
 namespace {
@@ -113,8 +113,10 @@ Result<TransactionId> Lanes::lease(std::size_t preferred, Waiter& owner) {
     lane.active.store(make_transaction_id(number, index), std::memory_order_release);
     return make_transaction_id(number, index);
   }
-  return fail(ErrorCode::kTooLarge, "{}: this node and its cache_size allow {}; try again when one has ended",
-              kTooManyWriters, limit);
+  return fail(ErrorCode::kTooLarge, ErrorCause::kNodeBusy,
+              "too many transactions are writing: this node and its cache_size allow {}; try again when one "
+              "has ended",
+              limit);
 }
 
 Result<> Lanes::log_numbers_through(std::uint64_t number) {

@@ -1,6 +1,7 @@
 // A cache that has few frames left, or none.
 #include <future>
 
+#include "base/error_cause.h"
 #include "support/page_load.h"
 
 namespace tideline {
@@ -57,7 +58,7 @@ TEST_F(EveryFramePinned, AClientIsRefusedRatherThanLeftWaiting) {
   const auto check = std::make_shared<Check>([] { return Result<>(); });
   const Result<PagePin> refused = pin_another(check).get();
   ASSERT_FALSE(refused);
-  EXPECT_TRUE(refused.error().message.starts_with(kNoFrameLeft));
+  EXPECT_TRUE(failed_for(ErrorCause::kNodeBusy, refused));
   pins_.clear();
   EXPECT_TRUE(pin_another(check).get());
 }

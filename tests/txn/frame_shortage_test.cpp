@@ -1,9 +1,9 @@
 // Transactions in a cache that has few frames left, or none.
 #include <list>
 
+#include "base/error_cause.h"
 #include "runtime/fault.h"
 #include "txn/fixture.h"
-#include "txn/writer_limit.h"
 
 namespace tideline::txn {
 namespace {
@@ -40,7 +40,7 @@ TEST(ATinyShareOfFrames, AdmitsFewerWriters) {
     if (const auto inserted = writers.emplace_back(next).insert(table, key, ""); !inserted)
       written = fail(inserted.error());
   }
-  EXPECT_TRUE(written.error().message.starts_with(kTooManyWriters));
+  EXPECT_TRUE(failed_for(ErrorCause::kNodeBusy, written));
   EXPECT_LT(writers.size(), next.storage.cache->capacity_pages() / 9);
 }
 

@@ -1,5 +1,6 @@
 #include "node/roles/rollback_fence.h"
 
+#include "base/error_cause.h"
 #include "node/roles/leader.h"
 #include "runtime/backoff.h"
 
@@ -11,8 +12,7 @@ constexpr Duration kLongestPermission = 4s;  // A request to close waits meanwhi
 constexpr Duration kLongestAskGap = 200ms;
 
 bool is_silence(const Error& error) {
-  const auto is = [&](int code) { return error.message.ends_with(std::generic_category().message(code)); };
-  return error.code == ErrorCode::kTimeout || is(ETIMEDOUT) || is(EHOSTUNREACH) || is(ENETUNREACH);
+  return error.code == ErrorCode::kTimeout || error.cause == ErrorCause::kUnreachable;
 }
 
 // A firewall refuses connections just as a machine does whose node has stopped. So the command must have

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/error_cause.h"
 #include "repo/archive/pulse.h"
 #include "repo/store/names.h"
 #include "runtime/task.h"
@@ -393,7 +394,9 @@ Result<> ArchiveIndex::require(Lsn from, Lsn to) {
   const Lsn reached = TRY(reach(from, to));
   if (reached >= to) return {};
   const auto next = TRY(at_or_after(reached));
-  return fail(ErrorCode::kCorrupt, "{}", TRY(gap_between(reached, next ? next->start : to)).describe());
+  const Gap gap = TRY(gap_between(reached, next ? next->start : to));
+  return fail(ErrorCode::kCorrupt, gap.cold ? ErrorCause::kColdStorage : ErrorCause::kArchiveGap, "{}",
+              gap.describe());
 }
 
 Result<bool> ArchiveIndex::require_quickly(Lsn from, Lsn to, std::size_t most_batches) {

@@ -57,7 +57,7 @@ struct BackupProgress {
 
 [[nodiscard]] std::string_view name_of(BackupProgress::Phase phase);
 
-// The failure of a backup that an operator has ended.
+// The failure of a backup that an operator has ended. It is stored and compared, so it must not be reworded.
 inline constexpr const char* kCancelledFailure = "it was cancelled";
 
 // As `backup list --json` shows it.

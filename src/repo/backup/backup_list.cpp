@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/error_cause.h"
 #include "repo/archive/archive_index.h"
 #include "repo/archive/pulse.h"
 #include "repo/backup/kept_marks.h"
@@ -92,6 +93,7 @@ Result<BackupInfo> entry_for(Repository& repository, const std::string& id, cons
     return BackupInfo();  // Expiry came between two looks.
   }
   info.damaged = true;
+  info.description_is_cold = failed_for(ErrorCause::kColdStorage, present);
   info.failure = present.error().message;
   return info;
 }
@@ -106,7 +108,9 @@ Result<bool> has_hole_before(Lsn cut, ArchiveIndex& archive) {
 
 Result<> BackupInfo::require_in_place() const {
   if (!moved_away) return {};
-  if (said_to_be_cold) return fail(ErrorCode::kCorrupt, "{}/{} {}", kBackupsFolder, id, kInColdStorage);
+  if (said_to_be_cold)
+    return fail(ErrorCode::kCorrupt, ErrorCause::kColdStorage, "{}/{} {}", kBackupsFolder, id,
+                kInColdStorage);
   return fail(ErrorCode::kCorrupt,
               "{0}/{1} is missing from the repository. If you moved it to cold storage, say so with "
               "`tideline backup keep {1} --cold`",

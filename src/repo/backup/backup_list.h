@@ -28,9 +28,10 @@ struct BackupInfo {
   std::uint64_t bytes = 0;       // As stored.
   std::uint64_t bytes_read = 0;  // Of pages, from the nodes.
   std::string failure;
-  bool exact = true;     // See Outcome::exact().
-  bool damaged = false;  // An object that describes it is unreadable; it lists as failed.
-  // If that is only out of reach, as for lack of a right. Nothing is then proven about the backup.
+  bool exact = true;                 // See Outcome::exact().
+  bool damaged = false;              // An object that describes it is unreadable; it lists as failed.
+  bool description_is_cold = false;  // That object is only in cold storage.
+  // If it is only out of reach, as for lack of a right. Nothing is then proven about the backup.
   std::optional<Error> refusal;
   bool kept_by_hand = false;
   bool outlives_log = false;     // It is promised to restore only to its end mark.
@@ -41,7 +42,7 @@ struct BackupInfo {
   std::uint64_t log_pinned_before = 0;
 
   [[nodiscard]] bool is_lost() const { return moved_away && !said_to_be_cold; }
-  // kCorrupt if it is moved away. That says_cold() unless it is lost.
+  // kCorrupt if it is moved away. The cause is kColdStorage, unless it is lost.
   [[nodiscard]] Result<> require_in_place() const;
   [[nodiscard]] bool scheduled() const { return id.contains(kScheduledSuffix); }
   // Whether it is complete, and its end mark is part of that history.
@@ -65,7 +66,6 @@ struct Outcome;
                                                           const std::vector<BackupInfo>& backups);
 // The log stands in for an incremental that is not exact, and for those built on it.
 [[nodiscard]] Lsn replay_start_of(const BackupInfo& backup, const std::vector<BackupInfo>& backups);
-[[nodiscard]] inline bool says_cold(std::string_view failure) { return failure.contains(kInColdStorage); }
 
 // The first among `backup` and those that it builds on of which the list could learn nothing. Else null.
 [[nodiscard]] const BackupInfo* unreadable_link(const BackupInfo& backup,

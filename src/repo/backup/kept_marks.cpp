@@ -64,7 +64,7 @@ Result<> recall(Repository& repository, const std::string& mark_name, BackupInfo
   told.kept_by_hand = backup.kept_by_hand;
   told.outlives_log = backup.outlives_log;
   told.moved_away = !backup.damaged;
-  if (backup.damaged && !says_cold(backup.failure)) {
+  if (backup.damaged && !backup.description_is_cold) {
     told.state = BackupState::kFailed;
     told.damaged = true;
     told.failure = backup.failure;

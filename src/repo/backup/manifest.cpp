@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 
+#include "base/error_cause.h"
 #include "repo/store/names.h"
 
 namespace tideline::repo {
@@ -273,7 +274,7 @@ Result<> BackupFolder::require_stored(const std::vector<Piece>& pieces) const {
       return fail(ErrorCode::kCorrupt, "{} is missing from the repository", key(piece));
     }
     if (listing.cold.contains(piece.name()))
-      return fail(ErrorCode::kCorrupt, "{} {}", key(piece), kInColdStorage);
+      return fail(ErrorCode::kCorrupt, ErrorCause::kColdStorage, "{} {}", key(piece), kInColdStorage);
     if (found->stored_bytes != piece.stored_bytes) {
       return fail(ErrorCode::kCorrupt, "{} is damaged: it has {} bytes, not {}", key(piece),
                   found->stored_bytes, piece.stored_bytes);

@@ -4,6 +4,7 @@
 
 #include "log/data_folder.h"
 #include "log/log.h"
+#include "log/unfinished_work.h"
 #include "redo/bulk_replay.h"
 #include "repo/archive/archive_stretches.h"
 #include "repo/backup/backup_pages.h"
@@ -19,17 +20,13 @@
 namespace tideline::repo {
 namespace {
 
-constexpr std::string_view kUnfinished = "a restore into this folder did not finish; run it again";
-
 constexpr std::size_t kMaxThreads = 16;
 constexpr std::uint64_t kProgramBytes = 32 * kMiB;
 constexpr std::uint64_t kLoadingBytes = 18 * kMiB;  // For each thread: an object as stored, and its contents.
 // With its two zones and what it is sorting, a thread then takes half of the memory.
 constexpr std::uint64_t kMemoryForThread = 96 * kMiB;
 
-bool is_ours(const ControlState& state) {
-  return state.unusable_because == kUnfinished || state == ControlState();
-}
+bool is_ours(const ControlState& state) { return is_unfinished_restore(state) || state == ControlState(); }
 
 std::unexpected<Error> not_empty(const Path& data_dir, std::string_view or_else = "") {
   return fail(ErrorCode::kExists, "{} is not empty; restore into a new or empty folder{}", data_dir.string(),
@@ -136,7 +133,7 @@ class Restore {
   SliceProgress left_by_earlier_run() const {
     std::optional<ResumePoint> resumed = ResumePoint::read(data_dir_);
     const ControlState state = control_->state();
-    const bool fits = resumed && state.unusable_because == kUnfinished &&
+    const bool fits = resumed && is_unfinished_restore(state) &&
                       resumed->target.position == state.consistency_point &&
                       resumed->target.position <= plan_.target && resumed->target.lies_on(plan_.history) &&
                       resumed->progress.slice_pages == pages_.slice_pages() &&
@@ -249,7 +246,9 @@ class Restore {
 
 }  // namespace
 
-bool is_unfinished_restore(const ControlState& state) { return state.unusable_because == kUnfinished; }
+bool is_unfinished_restore(const ControlState& state) {
+  return unfinished_work(state) == UnfinishedWork::kRestore;
+}
 
 // A data folder is known by its control state, and any other contents are left alone.
 Result<> check_restore_folder(const Path& data_dir, const RestoreOptions& options) {
@@ -276,10 +275,8 @@ Result<std::unique_ptr<Control>> open_restore_folder(const Path& data_dir, const
 
 Result<> mark_restore_unfinished(Control& control, Lsn target, const std::optional<Origin>& origin) {
   return control.update([&](ControlState& state) {
-    state = {.condition = Condition::kUnusable,
-             .unusable_because = std::string(kUnfinished),
-             .consistency_point = target,
-             .origin = origin};
+    state = {.condition = Condition::kUnusable, .consistency_point = target, .origin = origin};
+    mark_unfinished(state, UnfinishedWork::kRestore);
   });
 }
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/error_cause.h"
 #include "repo/backup/manifest.h"
 #include "repo/backup/verify_record.h"
 #include "repo/restore/abandoned.h"
@@ -296,7 +297,8 @@ class Planner {
         (!earliest && !has_expired && std::ranges::any_of(archive_.streams(), from_zero)))
       return {};
     if (loss)
-      return fail(loss->code, "{}; put it back, since no other backup reaches the target", loss->message);
+      return fail(loss->code, loss->cause, "{}; put it back, since no other backup reaches the target",
+                  loss->message);
     for (const BackupInfo& backup : backups_) {
       if (backup.damaged && backup.start <= plan_.target)
         return fail(ErrorCode::kCorrupt, "no backup that can be read reaches the target, but {} may: {}",

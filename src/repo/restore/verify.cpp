@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/error_cause.h"
 #include "repo/archive/archive_index.h"
 #include "repo/backup/manifest.h"
 #include "repo/backup/own_objects.h"
@@ -26,7 +27,7 @@ constexpr std::size_t kChunksAtOnce = 1000;
 
 // Where a backup is only kept for the record, cold storage is no fault.
 Result<> unless_cold(const BackupInfo& backup, const Result<>& checked) {
-  return !checked && backup.may_be_cold && says_cold(checked.error().message) ? Result<>() : checked;
+  return backup.may_be_cold && failed_for(ErrorCause::kColdStorage, checked) ? Result<>() : checked;
 }
 
 bool lies_in(const std::string& folder, const BackupInfo& backup) {
@@ -110,6 +111,7 @@ class Verifier {
     const std::lock_guard lock(mutex_);
     Check& check = record_.checks.back();
     check.passed = false;
+    report_.has_gap |= failed_for(ErrorCause::kArchiveGap, outcome);
     if (!object.empty()) check.damaged.insert(object);
     const auto known = [&](const std::string& other) { return problem.starts_with(other); };
     if (report_.problems.size() < kMaxProblems && std::ranges::none_of(report_.problems, known)) {

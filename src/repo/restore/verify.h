@@ -28,6 +28,7 @@ struct VerifyReport {
   std::uint64_t bytes_checked = 0;
   std::optional<RestorePlan> restored;
   std::vector<std::string> problems;  // Each names its object. Empty: all is well.
+  bool has_gap = false;               // One of them is a gap in the archive.
   std::string stored_as;              // The report's key in the repository; empty if that failed.
   std::string unstored_because;
 };

@@ -1,6 +1,7 @@
 #include "repo/store/repository.h"
 
 #include "base/checksum.h"
+#include "base/error_cause.h"
 #include "base/ids.h"
 #include "repo/store/codec.h"
 #include "repo/store/crypto.h"
@@ -274,7 +275,7 @@ Result<> Repository::refuse_as_stale(const std::stop_token& stop) {
                 url());
   }
   return fail(
-      ErrorCode::kUnavailable,
+      ErrorCode::kUnavailable, ErrorCause::kOldCopy,
       "{} is an old copy of the repository, and lacks what the shard has stored since. Check the mount or "
       "the address; if the newer one is lost, accept this one with `tideline backup init{}`",
       url(), shared_->first ? " --second" : "");

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "base/crypto.h"
+#include "base/error_cause.h"
 #include "base/ids.h"
 #include "repo/store/crypto.h"
 #include "runtime/curl.h"
@@ -47,6 +48,14 @@ bool has_form_of_s3(const S3Request& request, const S3Answer& answer, ByteView r
   return reply.empty() && (method == "DELETE" || !answer.etag.empty());
 }
 
+ErrorCause cause_of_denial(long status, std::string_view name) {
+  if (status == 403 && name == "AccessDenied") return ErrorCause::kRightLacking;
+  // AWS says the first two of lapsed credentials, and MinIO one of the others.
+  const bool has_lapsed = name == "ExpiredToken" || name == "TokenRefreshRequired" ||
+                          name.starts_with("InvalidToken") || name == "InvalidAccessKeyId";
+  return has_lapsed ? ErrorCause::kCredentialsLapsed : ErrorCause::kNone;
+}
+
 // Nothing for success. kUnavailable is worth another attempt.
 Result<> judge(long status, const S3Request& request, ByteView reply) {
   pugi::xml_document document;
@@ -61,14 +70,15 @@ Result<> judge(long status, const S3Request& request, ByteView reply) {
   if (name == "NoSuchKey" || (status == 404 && std::string_view(request.method) == "HEAD"))
     return fail(ErrorCode::kNotFound, "{}", said);
   // Like damage, it spoils this object alone.
-  if (name == "InvalidObjectState") return fail(ErrorCode::kCorrupt, "{}: it {}", said, kInColdStorage);
+  if (name == "InvalidObjectState")
+    return fail(ErrorCode::kCorrupt, ErrorCause::kColdStorage, "{}: it {}", said, kInColdStorage);
   if (name == "InvalidRange") return fail(ErrorCode::kTooLarge, "{}", said);
   if (name == "NoSuchBucket") return fail(ErrorCode::kInvalid, "{}; create the bucket first", said);
   if (status == 507 || name.contains("QuotaExceeded")) return fail(ErrorCode::kDiskFull, "{}", said);
   if (status == 401 || status == 403 || name == "ExpiredToken" || name == "InvalidToken" ||
       name == "TokenRefreshRequired") {
-    return fail(ErrorCode::kDenied, "{}; check the S3 credentials, their rights and this machine's clock",
-                said);
+    return fail(ErrorCode::kDenied, cause_of_denial(status, name),
+                "{}; check the S3 credentials, their rights and this machine's clock", said);
   }
   const bool passing = status / 100 == 2 || (status >= 500 && status != 501) || status == 408 ||
                        status == 409 || status == 429 || name == "RequestTimeout" || name == "BadDigest" ||
@@ -77,14 +87,6 @@ Result<> judge(long status, const S3Request& request, ByteView reply) {
   if (passing) return fail(ErrorCode::kUnavailable, "{}", said);
   if (!error && status != 405 && status != 501) return not_from_s3(status);
   return fail(ErrorCode::kInvalid, "{}; check s3_endpoint and s3_region", said);
-}
-
-// AWS says the first two of lapsed credentials, and MinIO one of the others.
-bool tells_of_lapse(const Error& error) {
-  return error.code == ErrorCode::kDenied &&
-         std::ranges::any_of(
-             std::array{"ExpiredToken", "TokenRefreshRequired", "InvalidToken", "InvalidAccessKeyId"},
-             [&](const char* name) { return error.message.contains(name); });
 }
 
 }  // namespace
@@ -267,7 +269,7 @@ Result<S3Answer> S3Client::send(const S3Request& request, Blob& reply, const std
     const S3Key renewed = TRY(credentials_.current(stop, &key));
     if (renewed != key) answer = attempt_with(renewed);
     // Whatever renews them may be a little late, so this is an outage and no refusal.
-    if (!answer && tells_of_lapse(answer.error()) && credentials_.are_renewed())
+    if (failed_for(ErrorCause::kCredentialsLapsed, answer) && credentials_.are_renewed())
       answer.error().code = ErrorCode::kUnavailable;
     return answer;
   };

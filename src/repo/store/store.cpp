@@ -1,14 +1,13 @@
 #include "repo/store/store.h"
 
+#include "base/error_cause.h"
 #include "repo/store/folder_store.h"
 #include "repo/store/s3_client.h"
 #include "repo/store/s3_store.h"
 
 namespace tideline::repo {
 
-bool lacks_right(const Error& error) {
-  return error.code == ErrorCode::kDenied && error.message.contains("HTTP 403 AccessDenied");
-}
+bool lacks_right(const Error& error) { return error.cause == ErrorCause::kRightLacking; }
 
 Result<std::unique_ptr<Store>> Store::open(const RepositoryOptions& options) {
   constexpr std::string_view kFile = "file://";

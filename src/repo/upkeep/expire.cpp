@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/error_cause.h"
 #include "repo/archive/archive_index.h"
 #include "repo/archive/claim.h"
 #include "repo/archive/landmarks.h"
@@ -131,7 +132,7 @@ class Expirer {
       }
       return archive.require(chain.back().plan.start.position, backup.end);
     }();
-    if (!whole && backup.may_be_cold && says_cold(whole.error().message)) return true;
+    if (backup.may_be_cold && failed_for(ErrorCause::kColdStorage, whole)) return true;
     if (!whole && (whole.error().code == ErrorCode::kCorrupt || whole.error().code == ErrorCode::kNotFound))
       return false;
     TRY(whole);

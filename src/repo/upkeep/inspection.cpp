@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/error_cause.h"
 #include "repo/backup/own_objects.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
@@ -338,7 +339,7 @@ Result<> Inspector::check_backup(Repository& repository, const std::string& id, 
   found_.coverage.seen_backups.insert(id);
   found_.losses.backups.erase(id);
   found_.cold.erase(id);
-  if (!checked && backup.may_be_cold && says_cold(checked.error().message)) {
+  if (backup.may_be_cold && failed_for(ErrorCause::kColdStorage, checked)) {
     found_.cold.insert(id);
   } else if (!checked) {
     found_.losses.backups[id] = checked.error().message;

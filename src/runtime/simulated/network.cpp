@@ -3,6 +3,8 @@
 #include <deque>
 #include <utility>
 
+#include "base/error_cause.h"
+
 namespace tideline::simulated {
 namespace {
 
@@ -254,7 +256,8 @@ Result<std::unique_ptr<Stream>> Network::connect(const Address& to, Instant dead
   // The address may have gone to another machine meanwhile.
   const auto port = ports_.find({&far, to.port});
   if (port == ports_.end() || host->second != &far)
-    return fail(ErrorCode::kUnavailable, "{}: connection refused", to.to_string());
+    return fail(ErrorCode::kUnavailable, ErrorCause::kConnectionRefused, "{}: connection refused",
+                to.to_string());
   const auto forth = std::make_shared<Pipe>();
   const auto back = std::make_shared<Pipe>();
   port->second->offer(std::make_unique<Socket>(*this, port->second->process, *process.machine, forth, back));
