@@ -228,3 +228,51 @@ def test_a_single_node_that_cannot_read_its_home_is_doubted(lone_node):
     lone_node.run("cluster", "up")
     await_pulse(lone_node)
     assert "If it is a copy" in lone_node.refusal("backup", "expire", "--keep", 1)
+
+
+def force_a_failover_of_an_older_disk(shard, run_dir):
+    """Gives the backup that the disk knows nothing of."""
+    shard.sql(Payments.TABLE)
+    shard.await_archive()
+    tally, counts = shard.dir / "n1/repository-tally", set()
+    eventually("it has stored a count", lambda: counts.add(tally.read_bytes()) or len(counts) > 1)
+    shard.snapshot("n1", "copy")
+    shard.sql("INSERT INTO payments VALUES (1, 1)")
+    own = shard.json("backup", "create")
+    shard.down()
+
+    # The original leaves no pulse. Its copy has booted, and lacks the payment.
+    put_in_place(shard.dir / "copy", shard.dir / "n1")
+    for file in run_dir.iterdir():
+        file.unlink()
+    shard.run("cluster", "start", "etcd")
+    shard.run("cluster", "start", "n1")
+    shard.await_etcd()
+    shard.await_state("n1", "catching_up")
+    shard.run("failover", "--accept-data-loss", "--without-repository")
+    eventually("it pulses", lambda: list(shard.dir.glob(f"repo/pulses/{shard.status()['timeline']:016x}-*")))
+    return own
+
+
+def test_a_forced_failover_of_a_copy_claims_nothing(lone_node, new_shard, run_dir):
+    shard = lone_node
+    own = force_a_failover_of_an_older_disk(shard, run_dir)
+    has_claimed = bool(list(shard.dir.glob("repo/log/claim-*")))
+    shard.run("backup", "create", check=False)
+    shard.run("backup", "expire", "--keep", 1, "--grace", "0s", check=False)
+    assert not has_claimed
+    shard.down()
+
+    # Nothing of the original's is lost.
+    words = ("--from-repo", shard.dir / "repo", "--timeline", 1, "--backup", own["id"])
+    assert new_shard("original").up(*words, standbys=0).sql("SELECT id FROM payments") == [(1,)]
+
+
+def test_a_shard_that_only_looks_like_such_a_copy_archives_once_it_is_claimed(lone_node, new_shard, run_dir):
+    force_a_failover_of_an_older_disk(lone_node, run_dir)
+    lone_node.sql("INSERT INTO payments VALUES (2, 1)")
+    eventually("status says what to do", lambda: "backup claim" in str(lone_node.status()["problems"]))
+    lone_node.run("backup", "claim")
+    lone_node.await_archive()
+    restored = new_shard("restored").up("--from-repo", lone_node.dir / "repo", standbys=0)
+    assert restored.sql("SELECT id FROM payments") == [(2,)]

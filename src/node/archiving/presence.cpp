@@ -74,6 +74,8 @@ repo::Presence::Primary pulsing_primary(Storage& storage, Links& links, LogSende
       .place = FolderIdentity::of_path(links.config.data_dir).value_or(FolderIdentity())};
   primary.slots_need = [&service] { return need_of_slots(service); };
   primary.last_loss = links.records.known()->last_loss();
+  primary.last_rollback = links.records.known()->last_rollback();
+  primary.all_have_booted = std::bind_front(&TallyKeeper::all_have_booted, &links.repo.tally_keeper());
   primary.name_slots = [&service](const repo::SlotNames& /*last*/, const std::stop_source& /*hurry*/) {
     return names_of_slots(service, [](changes::SlotKeeper& /*keeper*/) {});
   };

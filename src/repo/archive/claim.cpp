@@ -29,9 +29,10 @@ Result<bool> admits(Repository& repository, const History& history, const std::s
 Result<> require_admitted(Repository& repository, const History& history, const std::stop_token& stop) {
   if (TRY(admits(repository, history, stop))) return {};
   return fail(ErrorCode::kConflict,
-              "{} holds log that timeline {} lacks. After a forced failover this passes within seconds. "
-              "Otherwise the shard was copied: give the copy another `repo`, and run `tideline backup claim` "
-              "on the one that is to stay",
+              "{} holds log that timeline {} lacks. After a forced failover this passes within seconds, "
+              "unless every machine has booted. "
+              "If the shard was copied, give the copy another `repo`. Then run `tideline backup claim` on "
+              "the shard that is to stay",
               repository.url(), name_of(history.newest()));
 }
 

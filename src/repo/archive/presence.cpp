@@ -95,7 +95,7 @@ Result<bool> Presence::beat(const std::stop_token& stop) {
 
   if (!pulse_.admitted && pulse_.rival == Timeline()) {
     ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(*repository_, {}, stop));
-    if (archive.history().newest().number < primary_.lossy_timeline) {
+    if (TRY(may_claim(archive, stop))) {
       // A forced failover is also how a copy of one machine is brought up, so the old primary must be gone.
       if (!TRY(has_fallen_silent(archive))) return true;
       TRY(claim(*repository_, history, stop));
@@ -120,6 +120,17 @@ Result<bool> Presence::beat(const std::stop_token& stop) {
   tally_due_ = pulse_.admitted;
   pulsed_.notify_one();
   return true;
+}
+
+// A forced failover fetches what the archive has. So it lacks archived log only if the operator called the
+// repository lost, or if the old primary went on. If every machine has booted as well, this may be a copy of
+// the shard's disks beside a silent original, and only `backup claim` may give that log up.
+Result<bool> Presence::may_claim(ArchiveIndex& archive, const std::stop_token& stop) const {
+  const std::uint64_t archived = archive.history().newest().number;
+  if (archived >= primary_.lossy_timeline) return false;
+  if (archived < primary_.last_rollback) return true;
+  if (primary_.history.fork_from(archive.history()) >= TRY(archive.end())) return true;
+  return !primary_.all_have_booted || !primary_.all_have_booted(stop);
 }
 
 // One look may miss a pulse, as when that is damaged. And a shard may archive while its pulses fail.

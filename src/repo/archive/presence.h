@@ -40,7 +40,10 @@ class Presence {
     // Optional. Gives the names for a pulse, once it can, and takes those of the last. `hurry` asks for
     // another.
     std::function<std::optional<SlotNames>(const SlotNames& last, std::stop_source hurry)> name_slots;
-    std::uint64_t last_loss = 0;  // Saved log of older timelines may have been given up.
+    std::uint64_t last_loss = 0;      // Saved log of older timelines may have been given up.
+    std::uint64_t last_rollback = 0;  // Archived log of older timelines may have been given up.
+    // Optional. Whether every machine has booted since the shard last knew that it is no copy.
+    std::function<bool(const std::stop_token&)> all_have_booted;
   };
 
   Presence(std::shared_ptr<Repository> repository, Primary primary);
@@ -69,6 +72,7 @@ class Presence {
   Result<bool> beat(const std::stop_token& stop);
   // Whether the history that the repository has until now shows no sign of life.
   Result<bool> has_fallen_silent(ArchiveIndex& archive);
+  Result<bool> may_claim(ArchiveIndex& archive, const std::stop_token& stop) const;
   [[nodiscard]] bool may_be_predecessor(const Pulse& pulse) const;
   [[nodiscard]] Result<bool> was_dismissed(Timeline timeline, const std::stop_token& stop) const;
   // The last timeline that the repository has from before every node moved. Zero unless that is in doubt.
