@@ -26,6 +26,10 @@ That fix gave the move up in five ways, which were found by reading and then sho
 
 **Cost.** Clean-up waited while it could not read a leaf's neighbour. That [was a bug](an-absent-neighbour-stopped-all-clean-up.md), and it now postpones that leaf.
 
-**Still open.** A fence stays if that split finds the disk full, if a postponed leaf is forgotten, or if it spans over seven levels, since one record cannot hold all its nodes. Only keys that share most of 1,000 bytes or more make so tall a tree.
-`test_a_deleted_key_leaves_the_backups_of_a_full_disk` shows the first, and `test_a_deleted_key_leaves_the_backups_of_a_tall_tree` the last. Both are expected to fail.
-The first takes a page file without one free page, since the split would use that. The torture's full disk did not show it, and one that was filled to the last byte did.
+## A full disk, and tall trees
+
+A fence also stayed if that split found the disk full, since the failure was swallowed. The leaf is now postponed like one whose neighbour cannot be read, though without a warning.
+And it stayed if it spanned over seven levels, since a record held 16 pages. One now holds 72, which is enough for any tree, and a fence that shrinks logs little of each.
+The tests are `test_a_deleted_key_leaves_the_backups_of_a_full_disk` and `test_a_deleted_key_leaves_the_backups_of_a_tall_tree`.
+
+**Still open.** Postponed leaves are kept in memory, 4,096 at most, so a restart forgets them. The background page check cannot make up for that as it is: a leaf names its tree's serial number, but not its root.

@@ -87,7 +87,8 @@ using WriteLatch = PageLatch<true>;
 // pages at once. Commit before releasing any of the latches. After commit() it can be used again.
 class Change {
  public:
-  static constexpr std::size_t kMaxPages = 16;
+  // A fence of the tallest tree lies in two nodes of each level, and moves in one Change.
+  static constexpr std::size_t kMaxPages = 72;
 
   explicit Change(PageCache& cache);
   Change(const Change&) = delete;

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "log/record.h"
 #include "tree/tree.h"
 
 namespace tideline {
@@ -18,10 +19,24 @@ Bytes next_boundary(TreeNode leaf) {
   return Bytes(first.substr(0, std::ranges::mismatch(leaf.low(), first).in2 - first.begin() + 1));
 }
 
+// An inner node that a split leaves has two children or more, so 2^32 pages make about as many levels.
+constexpr unsigned kMostLevels = 35;
+static_assert(2 * kMostLevels + 1 <= Change::kMaxPages);
+
+// A fence that shrinks stays in its place, and only an inner node's slots change with it. The top node may be
+// compacted.
+bool fits_a_record(std::span<const WriteLatch> seam, std::size_t fence_bytes) {
+  constexpr std::size_t kEditOverhead = 128;
+  std::size_t bytes = kPageBytes + kEditOverhead;
+  for (const WriteLatch& latch : seam.subspan(1))
+    bytes += fence_bytes + TreeNode(latch.body()).count() * sizeof(Slot) + kEditOverhead;
+  return bytes <= kMaxRecordBytes;
+}
+
 // Empty if the tree changed meanwhile, and none if one Change cannot hold its nodes.
 Result<std::optional<Seam>> pin_seam(const Tree& tree, ByteView boundary) {
   Seam seam;
-  for (unsigned level = 0; seam.size() < Change::kMaxPages; ++level) {
+  for (unsigned level = 0; level <= kMostLevels; ++level) {
     ReadNode right = TRY(tree.find<false>({boundary}, 0, level));
     if (!right.latch) return Seam();
     const bool is_top = right.node().low() != boundary;
@@ -74,7 +89,7 @@ Result<bool> Tree::try_to_move_boundary(ByteView key) const {
     latches.emplace_back(seam[place]);
   }
   const TreeNode leaf(latches.back().body());
-  if (!leaf.has_stale_low()) return true;
+  if (!leaf.has_stale_low() || !fits_a_record(latches, boundary.size())) return true;
 
   const Bytes moved = next_boundary(leaf);
   const PageNumber right_child = top.child(parting);

@@ -31,10 +31,7 @@ Result<> Tree::shrink(Space& space, ByteView key) const {
   for (int splits = 0;; ++splits) {
     TRY(merge_upwards(space, key));
     if (splits == kMostSplits) return {};
-    const Result<bool> again = make_room_for_fence(space, key);
-    // On a full disk, clean-up must go on to what frees pages.
-    if (!again && again.error().code != ErrorCode::kDiskFull) return fail(again.error());
-    if (!again.value_or(false)) return {};
+    if (!TRY(make_room_for_fence(space, key))) return {};
   }
 }
 

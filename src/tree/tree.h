@@ -40,7 +40,7 @@ class Tree {
   // not be enough, and others may have used the room.
   [[nodiscard]] Result<> make_room(Space& space, ByteView key, std::size_t bytes) const;
   // Merges the leaf of `key` with its neighbours while it is underfull and they fit together. An empty one
-  // always goes.
+  // always goes, but that may take a new page, and so fail with kDiskFull.
   [[nodiscard]] Result<> shrink(Space& space, ByteView key) const;
   // If the leaf of `key` has a stale low fence, moves that up to its first key, so that no backup holds it.
   [[nodiscard]] Result<> move_stale_boundary(ByteView key) const;

@@ -13,6 +13,9 @@ bool is_for_lack_of_a_page(const Error& error) {
          error.code == ErrorCode::kDiskFull;
 }
 
+// That is no failure of clean-up, which must go on to what frees pages. The leaf only waits.
+bool lacks_room(const Result<>& done) { return !done && done.error().code == ErrorCode::kDiskFull; }
+
 }  // namespace
 
 Result<WriteNode> RowRemover::find(TreeId tree, ByteView key) {
@@ -34,7 +37,7 @@ Result<> RowRemover::leave_leaf() {
   const Result<> done = tidy_last_leaf();
   if (done || !is_for_lack_of_a_page(done.error())) return done;
   untidy_ = false;
-  unreported_ = done;
+  if (!lacks_room(done)) unreported_ = done;
   UntidyLeaf leaf{tree_, removed_key_, low_fence_};
   if (postponed_.size() < kMostPostponed && std::ranges::count(postponed_, leaf) == 0)
     postponed_.push_back(std::move(leaf));
@@ -42,13 +45,16 @@ Result<> RowRemover::leave_leaf() {
 }
 
 Result<> RowRemover::finish() {
-  TRY(tidy_last_leaf());
+  const Result<> last = tidy_last_leaf();
+  TRY(lacks_room(last) ? leave_leaf() : last);
   TRY(std::exchange(unreported_, {}));
   for (; !postponed_.empty(); postponed_.pop_back()) {
     // To the end first, so that one that keeps failing does not hold the others up.
     std::ranges::rotate(postponed_, postponed_.begin() + 1);
     const UntidyLeaf& leaf = postponed_.back();
-    if (TRY(Tree(space_.cache(), leaf.tree).exists())) TRY(tidy(leaf.tree, leaf.removed_key, leaf.low_fence));
+    if (!TRY(Tree(space_.cache(), leaf.tree).exists())) continue;
+    const Result<> done = tidy(leaf.tree, leaf.removed_key, leaf.low_fence);
+    if (!done) return lacks_room(done) ? Result<>() : done;
   }
   return {};
 }

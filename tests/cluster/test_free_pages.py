@@ -111,3 +111,19 @@ def test_a_deleted_key_leaves_new_backups(new_shard):
     assert is_backed_up()
     shard.sql("DELETE FROM cards WHERE number LIKE '%z'")
     eventually("it is gone", lambda: not is_backed_up())
+
+
+def test_a_deleted_key_leaves_the_backups_of_a_tall_tree(new_shard):
+    shard = new_shard().up(standbys=0, settings=["repo_compression=0"])
+
+    def is_backed_up():
+        folder = shard.dir / "repo/backups" / shard.json("backup", "create")["id"]
+        return any(b"-CARD-z" in piece.read_bytes() for piece in folder.glob("pages/*"))
+
+    shard.sql("CREATE TABLE cards (number text PRIMARY KEY)")
+    shard.sql(
+        "INSERT INTO cards SELECT repeat('k', 1500) || md5(n::text) || '-CARD-' || kind "
+        "FROM generate_series(1, 5000) n, (VALUES ('a'), ('z')) kinds (kind)"
+    )
+    shard.sql("DELETE FROM cards WHERE number LIKE '%z'")
+    eventually("it is gone", lambda: not is_backed_up(), patience_s=10)
