@@ -37,6 +37,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Summaries of versions](version-summaries.md) | To read and check page versions a block at a time |
 | [What runs out](what-runs-out.md) | A rejoin's timeline, four trials that gained nothing, and why the top rate stops where it does |
 | [Resuming a resync](resuming-a-resync.md) | A mark in the control file, and no empty pages on the link |
+| [Vetting the upgrade](vetting-the-upgrade.md) | To check once, without an operator, what earlier releases left in folders and repositories |
 | [Catching up on a saturated disk](catching-up-under-overload.md) | What share of the disk a returning node gets |
 | [Comparing pages](compare.md) | How to compare nodes that are never at one position |
 | [Copies of a primary](copies-of-a-primary.md) | What can show that a primary is a copy, or has lost its last log |

@@ -10,4 +10,6 @@
 
 **Test.** None, since only the changelog changed. The steps were [run later](../mending-steps.md).
 
-**Cost.** One full backup. The program still cannot tell a spoiled backup from a sound one.
+**Cost.** One full backup.
+
+**Later.** [The upgrade](../vetting-the-upgrade.md) now finds such backups by itself.

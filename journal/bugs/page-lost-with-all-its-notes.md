@@ -103,3 +103,5 @@ With standbys the runs differ, on those alone. But the primary cannot know which
 `compare` does that, and the changelog asks for it after an upgrade.
 
 **A second reading.** The two runs are alike, for a single node whose log of that time has expired. They prove nothing beyond that: with standbys, or while the archive still has that log, as in the test, a check is possible and only costly. None was tried.
+
+**With standbys,** [the upgrade](../vetting-the-upgrade.md) now makes that comparison by itself.

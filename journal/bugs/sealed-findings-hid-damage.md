@@ -10,7 +10,7 @@
 
 **Fix.** A finding is plain only while the last pulse is of 0.5.0 or earlier. Otherwise it is sealed, in a folder where 0.5.0 does not look, since its verification would clear a finding that it cannot parse. A command of 0.5.0 may still run. So a sealed finding gets a pin at position 0, for which that expiry spares everything. 0.6.0 ignores the pin, and removes it with the finding.
 
-**What stays open.** [A plain finding still counts](plain-findings-can-be-forged.md).
+**Later.** The pins for 0.5.0 are gone, and [a plain finding no longer counts](plain-findings-can-be-forged.md).
 
 **Test.** `test_the_last_release_heeds_damage_found_in_an_encrypted_repository` and `test_a_sealed_finding_stops_the_last_releases_expiry_while_it_stands`.
 

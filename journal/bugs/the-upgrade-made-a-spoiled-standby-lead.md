@@ -10,4 +10,6 @@
 
 **Test.** None, since only the changelog changed. The steps were [run later](../mending-steps.md).
 
-**Cost.** None. Nothing stops an operator who skips the step.
+**Cost.** None.
+
+**Later.** [The upgrade](../vetting-the-upgrade.md) now compares a standby before it serves.

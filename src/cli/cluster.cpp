@@ -250,6 +250,7 @@ void add_up(Command cluster) {
       .option("--set KEY=VALUE", flags.settings, "A lasting setting; NODE.KEY=VALUE is for one node")
       .option("--from-repo URL", flags.from_repo, "Make the new shard by restoring from this repository");
   add_target_options(command, flags.target);
+  add_option_for_lost_twin(command, flags.target);
   flags.demand.add_options(command);
   command.json(flags.json).run([&flags] { return up(flags); });
 }

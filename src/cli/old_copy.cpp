@@ -1,10 +1,20 @@
 #include "cli/old_copy.h"
 
-#include "cli/shard_link.h"
 #include "node/repository/last_place.h"
 #include "node/repository/tally_file.h"
 
 namespace tideline::cli {
+namespace {
+
+std::uint64_t count_on_disk(const Config& node, const Config& place, bool is_second) {
+  const TallyFile stored = TallyFile::read(node.data_dir).value_or(TallyFile());
+  const LastPlace::Place first = LastPlace(node).get();
+  if (first.url == place.repo && (node.second_repo != place.repo || first.s3_endpoint == place.s3_endpoint))
+    return stored.count;
+  return is_second || stored.has_second(place.repo) ? stored.second_count : stored.count;
+}
+
+}  // namespace
 
 std::uint64_t count_in_status(const Json& status, const Config& place, bool is_second) {
   const Json counts = status.value("repo_counts", Json::object());
@@ -21,22 +31,15 @@ std::uint64_t count_in_status(const Json& status, const Config& place, bool is_s
   return 0;
 }
 
-std::uint64_t count_on_disks(const ShardChoice& shard, const Config& place) {
-  const Result<ShardLink> link = ShardLink::open(shard);
-  if (!link) return 0;
-  std::vector<Config> nodes = {link->config()};
-  if (const std::optional<LocalShard>& local = link->local()) {
+std::optional<std::uint64_t> count_on_disks(const ShardLink& link, const Config& place, bool is_second) {
+  std::vector<Config> nodes = {link.config()};
+  if (const std::optional<LocalShard>& local = link.local()) {
     for (const std::string& name : local->node_names())
       nodes.push_back(local->node_config(name).value_or(Config()));
   }
-  std::uint64_t count = 0;
+  std::optional<std::uint64_t> count;
   for (const Config& node : nodes) {
-    if (node.data_dir.empty()) continue;
-    const TallyFile stored = TallyFile::read(node.data_dir).value_or(TallyFile());
-    const LastPlace::Place first = LastPlace(node).get();
-    const bool is_first =
-        first.url == place.repo && (node.second_repo != place.repo || first.s3_endpoint == place.s3_endpoint);
-    count = std::max(count, is_first ? stored.count : stored.count_of_second(place.repo));
+    if (!node.data_dir.empty()) count = std::max(count.value_or(0), count_on_disk(node, place, is_second));
   }
   return count;
 }

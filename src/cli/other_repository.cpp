@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "cli/output.h"
-#include "cli/restore.h"
 #include "node/common/time_limit.h"
 #include "node/config/repo_settings.h"
 #include "repo/archive/claim.h"
@@ -35,8 +34,9 @@ struct OtherLog {
 
 Result<Lsn> last_namesake_in(repo::Repository& repository, const repo::RestoreTarget& target,
                              const std::stop_token& stop) {
-  const auto points =
-      TRY(TRY(repo::LogSearch::open(repository, target.timeline, stop)).restore_points(target.name));
+  Result<repo::LogSearch> search = repo::LogSearch::open(repository, target.timeline, stop);
+  if (!search && search.error().code == ErrorCode::kNotFound) return Lsn();  // It lacks that timeline.
+  const auto points = TRY(TRY(std::move(search)).restore_points(target.name));
   return points.empty() ? Lsn() : points.rbegin()->first;
 }
 
@@ -53,7 +53,7 @@ OtherLog look_into(const Config& config, repo::Repository& own, const repo::Rest
     const Result<> paired = repo::require_paired(other, own.url(), limit.token());
     if (!paired && paired.error().code == ErrorCode::kConflict)
       return fail(ErrorCode::kConflict, "it goes with another address, so this may be a copy");
-    if (target.name) found.last_namesake = last_namesake_in(other, target, limit.token()).value_or(Lsn());
+    if (target.name) found.last_namesake = TRY(last_namesake_in(other, target, limit.token()));
     return log_in(other, limit.token());
   }();
   if (!found.log && shard_id)
@@ -64,6 +64,9 @@ OtherLog look_into(const Config& config, repo::Repository& own, const repo::Rest
 Result<OtherLog> look_into_pinned(Config config, repo::Repository& own, const repo::RestoreTarget& target) {
   TRY(own.connect(interruption()));
   for (const repo::Pin& pin : TRY(repo::list_pins(own, interruption()))) {
+    if (pin.is_for_other() && pin.holder.empty())
+      return OtherLog{"the other repository",
+                      fail(ErrorCode::kCorrupt, "the pin with its address is damaged")};
     config.repo = pin.url_of_other();
     if (config.repo == own.url()) {  // These settings would lead back to this one.
       return OtherLog{"its twin " + config.repo, fail(ErrorCode::kUnavailable, "it is at another service")};
@@ -80,6 +83,9 @@ std::unexpected<Error> goes_further(const std::string& other, Lsn reached, const
               "latter has with --to-lsn {3}",
               other, reached, own, target);
 }
+
+// After an accepted loss, two timelines can have one number. Nothing then says which is the later.
+bool may_supersede(Timeline theirs, Timeline own) { return theirs != own && theirs.number >= own.number; }
 
 // What that log shows of a timeline that was asked for. Empty if it is no part of its history.
 ArchivedLog part_for(const repo::TimelineChoice& choice, const ArchivedLog& log) {
@@ -115,8 +121,9 @@ Result<> claim_second(const Config& config, const std::string& shard_id, const H
 }
 
 Result<repo::RestorePlan> plan_beside(const Config& own, const std::optional<Config>& other,
-                                      repo::Repository& repository, const repo::RestoreTarget& target,
+                                      repo::Repository& repository, const TargetFlags& flags,
                                       repo::Planning planning) {
+  const repo::RestoreTarget target = TRY(flags.target());
   const auto [url, read, named, last_namesake] =
       other ? look_into(*other, repository, target) : TRY(look_into_pinned(own, repository, target));
   const ArchivedLog theirs = part_for(target.timeline, read.value_or(ArchivedLog()));
@@ -136,25 +143,31 @@ Result<repo::RestorePlan> plan_beside(const Config& own, const std::optional<Con
   const Timeline newest = plan.archive_history.newest();
   if (names_count && named.timeline == newest && named.position > plan.target)
     return goes_further(url, named.position, repository.url(), plan.target);
-  if (names_count && named.timeline.number > newest.number) {
+  if (names_count && may_supersede(named.timeline, newest)) {
     return fail(
         ErrorCode::kConflict,
         "{} has log of timeline {}, and {} has not heard of that. Restore from the former, or take what "
-        "the latter has with --to-lsn {}",
+        "the latter has with --to-lsn {} --without-other-repository",
         url, named.timeline.number, repository.url(), plan.target);
   }
   if (!read && (named.timeline != newest || target.name)) {
-    plan.warnings.push_back(fmt::format(
-        "{} may know of later commits or of a rollback, and cannot be read: {}", url, read.error().message));
+    const std::string doubt = fmt::format(
+        "{} may know of later commits or of a rollback, and cannot be read: {}", url, read.error().message);
+    if (!flags.other_is_lost) {
+      return fail(ErrorCode::kUnavailable,
+                  "{}. Mend that, or to restore without what it may have, add --without-other-repository",
+                  doubt);
+    }
+    plan.warnings.push_back(doubt);
   }
   if (theirs.end == Lsn()) return plan;
 
   const Lsn fork = theirs.history.fork_from(plan.archive_history);
-  if (theirs.history.newest().number > newest.number && fork < plan.target) {
+  if (may_supersede(theirs.history.newest(), newest) && fork < plan.target) {
     return fail(ErrorCode::kConflict,
                 "{} shows that the shard has given up its log from {} on, and {} has not heard of that. "
                 "Restore from the former, or add --timeline {} for what was given up",
-                url, fork, repository.url(), newest.number);
+                url, fork, repository.url(), repo::name_of(newest));
   }
   const Lsn reached =
       theirs.history.newest().number < newest.number ? std::min(theirs.end, fork) : theirs.end;

@@ -1,6 +1,7 @@
 // What a command that works on one of a shard's two repositories does about the other.
 #pragma once
 
+#include "cli/restore.h"
 #include "node/config/config.h"
 #include "repo/restore/restore.h"
 
@@ -11,11 +12,10 @@ namespace tideline::cli {
                                     const std::stop_token& stop);
 
 // repo::plan_restore(), unless the other repository shows that this one has missed what the target depends
-// on. Without settings for that one, it is the one that this one's pin names, with the key and credentials of
-// `own`.
+// on, or cannot be asked. Without settings for that one, it is the one that this one's pin names, with the
+// key and credentials of `own`.
 [[nodiscard]] Result<repo::RestorePlan> plan_beside(const Config& own, const std::optional<Config>& other,
-                                                    repo::Repository& repository,
-                                                    const repo::RestoreTarget& target,
+                                                    repo::Repository& repository, const TargetFlags& flags,
                                                     repo::Planning planning);
 
 }  // namespace tideline::cli

@@ -9,11 +9,13 @@
 #include "cli/output.h"
 #include "cli/shard_link.h"
 #include "log/data_folder.h"
+#include "log/pages_vetted.h"
 #include "node/config/repo_settings.h"
 #include "node/config/units.h"
 #include "node/parts/settings_keeper.h"
 #include "node/repository/origin_link.h"
 #include "node/roles/carried_numbers.h"
+#include "repo/archive/archive_index.h"
 #include "runtime/task.h"
 
 namespace tideline::cli {
@@ -133,12 +135,12 @@ bool learn_of_stop(const ShardChoice& shard, const Config& config, repo::Restore
 
 Result<repo::RestorePlan> make_plan(const RestoreFlags& flags, const Config& config,
                                     repo::Repository& repository) {
-  const repo::RestoreTarget target = TRY(flags.target.target());
   const repo::Planning planning = flags.dry_run ? repo::Planning::kQuick : planning_for(flags.demand);
   std::optional<Config> other;
   if (flags.repo.second) other = TRY(flags.repo.load_for_first());
   if (flags.repo.url.empty() && !config.second_repo.empty()) other = config.for_second();
-  repo::RestorePlan plan = TRY(plan_beside(config, other, repository, target, planning));
+  repo::RestorePlan plan = TRY(plan_beside(config, other, repository, flags.target, planning));
+  plan.doubts_used_folder |= flags.reuse && pages_vetted(flags.into) != kAllPages;
   if (flags.repo.url.empty() && !flags.target.given() && !plan.later_log_expired)
     TRY(require_word_of_rollback(flags.repo.shard, repository, plan.archive_history));
   return plan;
@@ -212,6 +214,29 @@ Result<> restore(const RestoreFlags& flags) {
   return {};
 }
 
+// A node's own settings name the place that it uses. An operator's may still name one that the shard has
+// left, and only a node or etcd can tell.
+Result<std::uint64_t> known_count(const RepoChoice& choice, const Config& place,
+                                  repo::Repository& repository) {
+  if (!choice.url.empty()) return 0;
+  const Result<ShardLink> link = ShardLink::open(choice.shard);
+  if (!link) return 0;  // The settings are of a repository alone.
+  std::optional<std::uint64_t> count = count_on_disks(*link, place, choice.second);
+  for (const auto& [node, status] : choice.ask_nodes("status"))
+    count = std::max(count.value_or(0), count_in_status(status, place, choice.second));
+  if (count) return *count;
+  // To leave a place takes a restart of the primary, and so a new timeline.
+  const std::optional<ShardRecord> record = link->survey().record;
+  if (record &&
+      TRY(repo::ArchiveIndex::open_timeline(repository, 0, {})).history().newest() == record->timeline)
+    return 0;
+  return fail(ErrorCode::kUnavailable,
+              "no node answers, and nothing else shows that the shard still uses {}. Start a node, or use a "
+              "node's own "
+              "settings. If you know that it is the newest repository, name it with --repo",
+              place.repo);
+}
+
 Result<> create_restore_point(const ShardChoice& shard, const std::string& name, bool json) {
   TRY(repo::check_restore_point_name(name));
   const ShardLink link = TRY(ShardLink::open(shard));
@@ -281,6 +306,11 @@ void add_target_options(Command& command, TargetFlags& flags) {
       .option("--timeline N", flags.timeline, "Follow this timeline's history, not the newest");
 }
 
+void add_option_for_lost_twin(Command& command, TargetFlags& flags) {
+  command.flag("--without-other-repository", flags.other_is_lost,
+               "The shard's other repository is lost; do without the later commits that it may have");
+}
+
 // --on-demand gives the first answer in seconds at any size. It is off since damage in the repository may
 // then show only after writes were taken; use it when the outage matters more. See journal/absent-pages.md.
 void DemandFlags::add_options(Command& command) {
@@ -324,10 +354,9 @@ std::map<std::string, Json> RepoChoice::ask_nodes(std::string_view operation, co
 Result<std::shared_ptr<repo::Repository>> RepoChoice::open_current(Urgency urgency) const {
   const Config place = TRY(load());
   auto repository = TRY(open_repository(place, urgency));
-  repo::Tally tally;
-  if (url.empty()) tally.learn(count_on_disks(shard, place));
-  for (const auto& [node, status] : ask_nodes("status")) tally.learn(count_in_status(status, place, second));
   TRY(repository->connect({}));
+  repo::Tally tally;
+  tally.learn(TRY(known_count(*this, place, *repository)));
   if (TRY(tally.is_current(repository->store(), {}))) return repository;
   return fail(
       ErrorCode::kConflict,
@@ -376,8 +405,7 @@ Result<> with_progress(std::string_view phase, const std::function<Result<>(repo
 Result<> restore_into(const Config& source, const TargetFlags& target, const DemandFlags& demand,
                       const Path& data_dir) {
   const auto repository = TRY(open_repository(source, kUrgency));
-  const repo::RestorePlan plan =
-      TRY(plan_beside(source, {}, *repository, TRY(target.target()), planning_for(demand)));
+  const repo::RestorePlan plan = TRY(plan_beside(source, {}, *repository, target, planning_for(demand)));
   std::string text = describe(plan);
   text.pop_back();
   note(text);
@@ -426,6 +454,7 @@ void add_restore_commands(Command program) {
       .flag("--accept-data-loss", flags.accept_data_loss,
             "With --reuse: even if the archive lacks some of its commits");
   add_target_options(command, flags.target);
+  add_option_for_lost_twin(command, flags.target);
   flags.demand.add_options(command);
   flags.repo.add_options(command);
   command.flag("--dry-run", flags.dry_run, "Print the plan, and write nothing")

@@ -17,12 +17,14 @@ struct TargetFlags {
   std::optional<Lsn> before_commit;
   std::string backup;
   std::string timeline;
+  bool other_is_lost = false;  // Of two repositories, the one that is not restored from.
 
   [[nodiscard]] bool given() const;
   [[nodiscard]] Result<repo::RestoreTarget> target() const;
 };
 [[nodiscard]] Result<repo::TimelineChoice> parse_timeline(const std::string& text);
 void add_target_options(Command& command, TargetFlags& flags);
+void add_option_for_lost_twin(Command& command, TargetFlags& flags);
 
 // Whether the pages come only later, while the node serves.
 struct DemandFlags {
@@ -44,7 +46,7 @@ struct RepoChoice {
   [[nodiscard]] Result<Config> load() const;
   // The same settings, but with the first repository as `repo` even with --second.
   [[nodiscard]] Result<Config> load_for_first() const;
-  // Fails if a node knows the repository to have got further than this place.
+  // Fails if a node knows the repository to have got further than this place, or if no node can say.
   [[nodiscard]] Result<std::shared_ptr<repo::Repository>> open_current(
       Urgency urgency = Urgency::kBulk) const;
   // For a command that changes the repository without a node: has the nodes log it.

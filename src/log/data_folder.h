@@ -36,6 +36,7 @@ inline constexpr const char* kDamagedPages = "damaged-pages";
 inline constexpr const char* kRollback = "rollback";
 inline constexpr const char* kRollbackRoom = "pages/rollback-room";
 inline constexpr const char* kRewindList = "rewind-pages";
+inline constexpr const char* kPagesVetted = "pages-vetted";
 
 inline constexpr const char* kShardRecord = "shard.json";
 inline constexpr const char* kShardSettings = "shard-settings";

@@ -1,6 +1,8 @@
 #include "node/node.h"
 
+#include "log/pages_vetted.h"
 #include "log/tightest_disk.h"
+#include "node/archiving/repository_vetting.h"
 #include "node/archiving/repository_watch.h"
 #include "node/archiving/second_watch.h"
 #include "node/archiving/verify_duty.h"
@@ -60,6 +62,8 @@ class RunningNode final : public Node {
         repository_watch_(storage_, standing_, links_, links_.repo),
         verify_duty_(start_verify_duty(standing_, links_, links_.repo)),
         second_watch_(start_second_watch(storage_, links_)),
+        vetting_{start_repository_vetting(links_, service_, WhichRepo::kFirst),
+                 start_repository_vetting(links_, service_, WhichRepo::kSecond)},
         origin_duty_(start_origin_duty(storage_, links_)),
         self_check_(standing_, links_),
         role_thread_(start_task(
@@ -416,6 +420,7 @@ class RunningNode final : public Node {
   RepositoryWatch repository_watch_;
   Task verify_duty_;
   Task second_watch_;
+  std::array<Task, 2> vetting_;
   Task origin_duty_;
   SelfCheck self_check_;
   Mutex stop_mutex_;
@@ -440,6 +445,8 @@ Result<std::unique_ptr<Node>> Node::start(const Config& from_file) {
     TRY(require_key_for_second(config, **second));
   }
   auto control = TRY(Control::open(config.data_dir, Control::IfDamaged::kAwaitResync));
+  // No earlier release has used an empty folder.
+  if (control->state().history.entries().empty()) (void)note_pages_vetted(config.data_dir);
   auto clients = TRY(pgwire::Server::start({.listen = config.client_listen,
                                             .tls = identity.tls,
                                             .max_connections = config.max_connections,

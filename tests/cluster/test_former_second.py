@@ -48,7 +48,7 @@ def test_the_first_waits_for_log_that_only_the_former_second_has(new_shard, fold
     restart_with(shard).await_archive()
     shard.down()
     shutil.rmtree(folder / "far")
-    assert restored(new_shard, "copy", shard.dir / "repo").sql(COUNT) == [(2,)]
+    assert restored(new_shard, "copy", shard.dir / "repo", "--without-other-repository").sql(COUNT) == [(2,)]
 
 
 def test_the_archive_goes_on_once_the_former_second_is_declared_lost(new_shard, folder):

@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 import s3_stand_in
-from harness import STEADY, Payments, eventually, position, tideline
+from harness import STEADY, Payments, Shard, eventually, position, tideline
 from test_repository_reports import copy_of_stopped, put_in_place
 from test_second_repository import (
     SMALL_LOG,
@@ -126,8 +126,7 @@ def test_two_repositories_with_one_url_keep_their_own_counts(new_shard, folder):
             shard.run("restore", "--dry-run", *which)
         shard.down()
         access = [f"--set={each}" for each in settings if each.startswith("s3_")]
-        alone = tideline("restore", "--dry-run", "--json", "--repo", url, *access)
-        assert "may know of later commits" in str(json.loads(alone.stdout)["warnings"])
+        assert "may know of later commits" in Shard("--repo", url, *access).refusal("restore", "--dry-run")
 
 
 def test_a_restore_does_not_end_where_the_other_repository_goes_on(new_shard, folder):
@@ -167,9 +166,11 @@ def test_a_repository_that_is_named_alone_asks_its_twin(new_shard, folder, own_k
         return json.loads(tideline("restore", "--dry-run", "--json", "--repo", *words).stdout)
 
     assert position(plan(folder / "far", *(["--key-file", key] if own_key else []))["target_lsn"]) >= goal
-    plan(first, "--to-lsn", re.search(r"--to-lsn (\w+/\w+)", refused.stderr)[1])
+    plan(first, *re.search(r"--to-lsn .*", refused.stderr)[0].split())
     shutil.rmtree(folder / "far")
-    assert "may know of later commits" in str(plan(first)["warnings"])
+    assert "--without-other-repository" in Shard("--repo", first).refusal("restore", "--dry-run")
+    assert "may know of later commits" in str(plan(first, "--without-other-repository")["warnings"])
+    new_shard("lagging").up("--from-repo", first, "--without-other-repository", standbys=0)
 
 
 @pytest.mark.parametrize("is_moved", [False, True])
@@ -311,3 +312,26 @@ def test_a_second_that_is_added_gets_the_log_of_a_slot_that_is_behind_every_back
     node.run("backup", "init")
     node.await_archive()
     assert first_transaction(node.conninfo())
+
+
+def test_log_knows_a_place_that_a_stopped_shard_has_left(lone_node, folder):
+    copy_of_stopped(lone_node, lone_node.dir / "repo", folder / "old")
+    await_stored_counts(lone_node)
+    lone_node.down()
+    done = lone_node.run("log", "--set", f"repo={folder / 'old'}", check=False)
+    assert "old copy" in done.stderr
+
+
+def test_an_operators_settings_need_a_node_or_etcd_to_vouch_for_the_place(lone_node, folder):
+    copy_of_stopped(lone_node, lone_node.dir / "repo", folder / "old")
+    lone_node.await_archive()
+    operator = Shard("--config", lone_node.dir / "shard.toml")
+    lone_node.run("cluster", "stop", "n1")
+    operator.run("restore", "--dry-run")
+    assert "name it with --repo" in operator.refusal("log", "--set", f"repo={folder / 'old'}")
+    lone_node.down()
+    for words in (["log"], ["restore", "--dry-run"]):
+        assert "name it with --repo" in operator.refusal(*words)
+        operator.run(*words, "--repo", lone_node.dir / "repo")
+    shutil.rmtree(lone_node.dir / "n1")
+    Shard("--config", lone_node.dir / "n1.toml").run("restore", "--into", folder / "data")

@@ -79,9 +79,10 @@ def test_the_second_alone_rebuilds_the_shard(new_shard, folder, way):
         "backup", "list", "--repo", folder / "far", "--key-file", folder / "first-key", check=False
     )
     assert "wrong key" in wrong.stderr
-    said = tideline("restore", "--repo", folder / "far", "--key-file", key, "--into", folder / "data").stderr
+    alone = (folder / "far", "--without-other-repository")
+    said = tideline("restore", "--repo", *alone, "--key-file", key, "--into", folder / "data").stderr
     assert "max_connections=77" in said
-    copy = restored(new_shard, "copy", folder / "far", "--set", f"repo_key_file={key}", *way, standbys=1)
+    copy = restored(new_shard, "copy", *alone, "--set", f"repo_key_file={key}", *way, standbys=1)
     assert copy.sql(COUNT) == [(4,)]
     eventually("the new shard follows the schedule", lambda: complete(copy))
 

@@ -1,9 +1,8 @@
 """Open bugs in which pages take room that is needed."""
 
-import os
 import shutil
 
-from harness import STEADY, eventually, position, tideline
+from harness import STEADY, eventually, tideline
 from known_issues import known_issue, shows_the_bug
 from small_values import TABLE, adding, insist, on_small_disk
 
@@ -57,36 +56,3 @@ def test_a_primary_is_elected_beside_a_standby_that_its_pages_have_filled(mount,
     shard.run("cluster", "stop", "n1")
     with shows_the_bug():
         eventually("it leads", lambda: shard.node("n2")["state"] == "primary", patience_s=8)
-
-
-@known_issue("the survey writes large values as pages before it is known whether the restore fits")
-def test_a_refused_restore_takes_no_room(mount, folder, new_shard):
-    shard = new_shard().up(standbys=0, settings=[on_small_disk(mount, folder, "n1", 320), "redo_time=1s"])
-    data = folder / "disk/data"
-
-    def page_bytes():
-        return (data / "pages/000000.pages").stat().st_blocks * 512
-
-    shard.sql(TABLE)
-    for first in range(0, 6000, 500):
-        insist(shard, adding(first, 500))
-    shard.sql("CREATE TABLE old (note text)")
-    for _ in range(20):
-        insist(shard, "INSERT INTO old SELECT repeat(md5(n::text), 30) FROM generate_series(1, 5000) n")
-    shard.run("backup", "create")
-    shard.run("restore-point", "full")
-    shard.sql("DROP TABLE old")
-    eventually("its pages are holes", lambda: page_bytes() < 30 * MIB)
-    saved = shard.saved()
-    eventually("a checkpoint has them", lambda: position(shard.node("n1").get("redo_lsn") or "0/0") >= saved)
-    eventually("its log is gone", lambda: shutil.disk_usage(data).used < 110 * MIB)
-    shard.run("cluster", "stop", "n1")
-    # Another program leaves room for the values, but not for the dropped table.
-    with (folder / "disk/other").open("wb") as other:
-        os.posix_fallocate(other.fileno(), 0, (320 - 150) * MIB)
-
-    before = page_bytes()
-    said = shard.refusal("restore", "--reuse", "--into", data, "--to-name", "full")
-    assert "has room for" in said
-    with shows_the_bug():
-        assert page_bytes() <= before or "left as it is" not in said

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from control_file import forget_version_digests
-from harness import STEADY, connect, eventually, position, running_release
+from harness import STEADY, connect, eventually, position
 from known_issues import known_issue, shows_the_bug
 from stale_blocks import lose_a_block, read_order, sealed, start_again
 
@@ -36,7 +36,7 @@ def overwrite(file, place, data):
         os.pwrite(opened.fileno(), data, place)
 
 
-@known_issue("a page that was lost with its version before the upgrade is built on")
+@known_issue("a single node builds on a page that was lost with its version before the upgrade")
 def test_a_page_that_was_lost_with_its_version_before_the_upgrade_is_not_built_on(new_shard):
     shard = shard_with_an_account(new_shard, "page_check_interval=0s", standbys=0)
     file, place = write_pages(shard, "n1")
@@ -54,33 +54,15 @@ def test_a_page_that_was_lost_with_its_version_before_the_upgrade_is_not_built_o
         assert shard.sql("UPDATE account SET balance = balance + 1 RETURNING balance") == [(151,)]
 
 
-@known_issue("a stale block passes for a torn write behind an edit by 0.5.0 that was undone again")
-def test_a_stale_block_behind_an_undone_edit_of_the_last_release_is_refused(new_shard):
-    with running_release("0.5.0"):
-        shard = new_shard().up(standbys=0, settings=["redo_time=2s"])
-        conninfo = shard.conninfo()
-        key = lose_a_block(shard, "BEGIN; UPDATE orders SET n = 1 WHERE id = 7; ROLLBACK")
+@known_issue("on a single node, a stale block passes for a torn write behind an undone edit by 0.5.0")
+def test_a_stale_block_behind_an_undone_edit_of_the_last_release_is_refused(sample):
+    undone = "BEGIN; UPDATE orders SET n = 1 WHERE id = 7; ROLLBACK"
+    old = sample("0.5.0", lambda shard: lose_a_block(shard, undone), settings=["redo_time=2s"])
+    shard, key = old.install(), old.noted
+    conninfo = shard.conninfo("n1")
     start_again(shard)
     with shows_the_bug(), contextlib.suppress(psycopg.Error):
         assert read_order(conninfo, key) == [(sealed(5000),)]
-
-
-@known_issue("a fence that spans over seven levels of a tree cannot be moved")
-def test_a_deleted_key_leaves_the_backups_of_a_tall_tree(new_shard):
-    shard = new_shard().up(standbys=0, settings=["repo_compression=0"])
-
-    def is_backed_up():
-        folder = shard.dir / "repo/backups" / shard.json("backup", "create")["id"]
-        return any(b"-CARD-z" in piece.read_bytes() for piece in folder.glob("pages/*"))
-
-    shard.sql("CREATE TABLE cards (number text PRIMARY KEY)")
-    shard.sql(
-        "INSERT INTO cards SELECT repeat('k', 1500) || md5(n::text) || '-CARD-' || kind "
-        "FROM generate_series(1, 5000) n, (VALUES ('a'), ('z')) kinds (kind)"
-    )
-    shard.sql("DELETE FROM cards WHERE number LIKE '%z'")
-    with shows_the_bug():
-        eventually("it is gone", lambda: not is_backed_up(), patience_s=10)
 
 
 @known_issue("a standby that another program has filled cannot take an unsaved tail, so no election ends")

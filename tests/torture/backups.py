@@ -50,7 +50,7 @@ class Restorer:
     ) -> None:
         """With `crash`, a first attempt runs in that environment."""
         flags = [*target.flags, *(["--backup", backup] if backup else [])]
-        flags += ["--from-repo", repository or self.repository]
+        flags += ["--from-repo", repository or self.repository, "--without-other-repository"]
         flags += ["--standbys", "0", "--port", str(self.port), "--set", "cache_size=64MiB"]
         facts: Event = {"backup": backup, "target_between": target.between}
         facts |= {} if target.position is None else {"target_position": target.position}
@@ -201,7 +201,7 @@ class Backups:
         """A time is a valid target only once a later commit is archived."""
         for _ in range(10):
             time.sleep(0.3)
-            plan = self.shard.run("restore", "--dry-run", "--json", must=True)
+            plan = self.shard.run("restore", "--dry-run", "--json", "--without-other-repository", must=True)
             last = plan.json()["last_commit"] if plan else None
             if last and datetime.datetime.fromisoformat(last["time"]) > moment:
                 return self.clocks_are_true

@@ -43,7 +43,7 @@ def mislead(driver: Driver, stale: bool) -> None:
     shard.run("backup", "create", "--from", rng.choice(names), interrupt=(3, signal.SIGINT))
 
     sample = driver.observer.until(lambda each: each["archived_lsn"], 5)
-    plan = shard.run("restore", "--dry-run", "--json")
+    plan = shard.run("restore", "--dry-run", "--json", "--without-other-repository")
     if sample and plan and position(plan.json()["target_lsn"]) < position(sample["archived_lsn"]):
         what = (
             f"{sample['archived_lsn']} counts as archived, but a restore ends at {plan.json()['target_lsn']}"

@@ -57,6 +57,7 @@ Result<std::string> PassingCopy::start(const Config& shard, const std::vector<st
   note(fmt::format("Starting a read-only copy from {} in {}.", shard.repo, dir_.string()));
   std::vector<std::string> words{"up",          "--read-only", "--port", std::to_string(first_port),
                                  "--from-repo", shard.repo};
+  words.emplace_back("--without-other-repository");  // The running shard has vouched for this one.
   std::ranges::copy(target, std::back_inserter(words));
   std::ranges::move(access_to_repository(shard), std::back_inserter(words));
   TRY(cluster(std::move(words), interruption()));

@@ -37,8 +37,10 @@ Result<> TallyFile::store(const Path& data_dir) const {
   return sync_directory(data_dir);
 }
 
+bool TallyFile::has_second(const std::string& url) const { return crc32c(url) == second_url_checksum; }
+
 std::uint64_t TallyFile::count_of_second(const std::string& url) const {
-  return crc32c(url) == second_url_checksum ? second_count : 0;
+  return has_second(url) ? second_count : 0;
 }
 
 }  // namespace tideline

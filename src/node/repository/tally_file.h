@@ -22,6 +22,7 @@ struct TallyFile {
 
   static Result<TallyFile> read(const Path& data_dir);
   [[nodiscard]] Result<> store(const Path& data_dir) const;
+  [[nodiscard]] bool has_second(const std::string& url) const;
   // Zero if the node had another second repository, or none.
   [[nodiscard]] std::uint64_t count_of_second(const std::string& url) const;
   bool operator==(const TallyFile&) const = default;

@@ -1,11 +1,9 @@
 #include "node/watches/page_check.h"
 
-#include <list>
-
 #include "base/logging.h"
 #include "node/duties/mending.h"
-#include "repair/damaged_pages.h"
-#include "repair/page_comparison.h"
+#include "node/duties/page_vetting.h"
+#include "runtime/backoff.h"
 #include "runtime/either_stop.h"
 
 namespace tideline {
@@ -15,40 +13,6 @@ constexpr std::uint64_t kStepPages = 1024;
 constexpr std::size_t kMostFindings = 16;
 constexpr Duration kLongestGap = 1min;
 constexpr Duration kSuspectGap = 2s;
-
-// The primary first, since it wins a tie. A member that does not serve is left out.
-Result<PageComparison> compare_with(Links& links, std::size_t most_peers, PageRange range,
-                                    std::size_t& compared, const std::stop_token& stop) {
-  const ShardRecord record = *links.records.known();
-  std::vector<Member> ring = record.members;
-  const auto self = std::ranges::find(ring, links.config.name, &Member::name);
-  if (self == ring.end()) return fail(ErrorCode::kUnavailable, "it is no member");
-  std::ranges::rotate(ring, self);
-  // A primary has better things to do.
-  std::stable_partition(ring.begin() + 1, ring.end(),
-                        [&](const Member& each) { return each.name != record.primary; });
-  std::list<MemberPages> sources;
-  std::vector<ComparedNode> nodes;
-  for (const Member& member : ring) {
-    if (nodes.size() > most_peers) break;
-    const MemberPages& pages = sources.emplace_back(links, member, stop);
-    if (member.name != links.config.name && !pages->begin(Lsn())) continue;
-    nodes.insert(member.name == record.primary ? nodes.begin() : nodes.end(), {member.name, &*pages});
-  }
-  compared = nodes.size();
-  return compare_range(nodes, range);
-}
-
-// The node refuses a whole range for one page.
-std::vector<PageId> unreadable_pages(Service& service, PageRange range) {
-  std::vector<PageId> pages;
-  const auto instance = service.serving.borrow();
-  for (std::uint64_t i = 0; instance && i < range.count && pages.size() <= kMostPagesMended; ++i) {
-    const auto digest = instance->cache().source().digest({range.first + i, 1});
-    if (!digest && digest.error().code == ErrorCode::kCorrupt) pages.push_back(range.first + i);
-  }
-  return pages;
-}
 
 }  // namespace
 
@@ -60,7 +24,8 @@ PageCheck::PageCheck(Storage& storage, Standing& standing, Links& links, Service
       links_(links),
       service_(service),
       step_down_(std::move(step_down)),
-      task_(start_task("page-check", [this](const std::stop_token& stop) { run(stop); })) {}
+      task_(start_task("page-check", [this](const std::stop_token& stop) { run(stop); })),
+      vetting_(start_task("page-vetting", [this](const std::stop_token& stop) { vet_as_primary(stop); })) {}
 
 void PageCheck::describe(NodeStatus& status) const {
   const std::scoped_lock lock(mutex_);
@@ -88,6 +53,21 @@ bool PageCheck::rest(Duration time, const std::stop_token& stop) {
     if (now() >= until) return true;
   }
   return false;
+}
+
+// A standby's role thread does it for that node.
+void PageCheck::vet_as_primary(const std::stop_token& stop) {
+  for (Backoff pause(kSuspectGap / 4, kLongestGap);
+       needs_vetting(storage_) && sleep_for(pause.next(), stop);) {
+    std::optional<PageVerdict> wrong;
+    if (const auto instance = service_.serving.borrow(); instance && instance->promoted()) {
+      const EitherStop either(stop, instance.recalled());
+      wrong = vet_pages(links_, *instance, [](int /*percent*/) {}, either.token()).value_or(std::nullopt);
+    } else {
+      pause.reset();
+    }
+    if (wrong) act_on(*wrong, stop);
+  }
 }
 
 void PageCheck::run(const std::stop_token& stop) {
@@ -118,54 +98,37 @@ void PageCheck::run(const std::stop_token& stop) {
   }
 }
 
-// A page that is whole but differs is left alone, since writes may have built on it.
-Result<> PageCheck::mend_as_primary(PageRange range, const std::set<std::string>& suspects,
-                                    const std::stop_token& stop) {
-  std::vector<PageId> pages = unreadable_pages(service_, range);
-  const auto instance = service_.serving.borrow();
-  if (!instance || !instance->promoted()) return {};
-  mend_in_place(instance->cache(), std::move(pages), links_, suspects,
-                EitherStop(stop, instance.recalled()).token());
+Result<> PageCheck::check(PageRange range, const std::stop_token& stop) {
+  const auto judge = [&]() -> Result<PageVerdict> {
+    const auto instance = service_.serving.borrow();
+    if (!instance) return fail(ErrorCode::kUnavailable, "it does not serve");
+    return judge_own_pages(links_, instance->cache(), range, FirstWitness::kStandby,
+                           EitherStop(stop, instance.recalled()).token());
+  };
+  act_on(TRY(judge()), stop);
   return {};
 }
 
-Result<> PageCheck::check(PageRange range, const std::stop_token& stop) {
-  std::size_t nodes = 0;
-  PageComparison comparison = TRY(compare_with(links_, 1, range, nodes, stop));
-  if (comparison.difference_count > 0)
-    comparison = TRY(compare_with(links_, kMaxMembers, range, nodes, stop));
-
-  std::set<std::string> suspects;
-  std::vector<PageId> pages;
-  std::string finding;
-  for (const auto& [name, what, page] : comparison.differences) {
-    suspects.insert(name);
-    if (name != config_.name) continue;
-    if (finding.empty()) finding = what;
-    std::ranges::copy(page ? std::vector{*page} : unreadable_pages(service_, range),
-                      std::back_inserter(pages));
-  }
+void PageCheck::act_on(const PageVerdict& verdict, const std::stop_token& stop) {
   {
     const std::scoped_lock lock(mutex_);
-    checked_ += range.count;
-    const bool known = findings_.erase(range.first) > 0;
-    if (finding.empty()) return {};
-    if (findings_.size() < kMostFindings) findings_[range.first] = finding;
-    if (!known) report_error("pages.differ", "{}", finding);
+    checked_ += verdict.range.count;
+    const bool known = findings_.erase(verdict.range.first) > 0;
+    if (verdict.finding.empty()) return;
+    if (findings_.size() < kMostFindings) findings_[verdict.range.first] = verdict.finding;
+    if (!known) report_error("pages.differ", "{}", verdict.finding);
   }
-  // It leaves the shard only while two sound nodes remain. One of two does so if its own checksums fail.
-  const bool pair_suffices =
-      links_.records.known()->members.size() == 2 &&
-      std::ranges::none_of(comparison.differences, [](const auto& each) { return each.page.has_value(); });
-  if (pages.empty() || nodes < suspects.size() + (pair_suffices ? 1 : 2)) return {};
-  if (standing_.view().state == NodeState::kPrimary) {
-    if (links_.records.known()->paused) return mend_as_primary(range, suspects, stop);
-    step_down_();
-  } else if (const auto instance = service_.serving.borrow()) {
-    pages.resize(std::min(pages.size(), kMostPagesMended + 1));
-    instance->note_damage(std::move(pages));
+  if (!verdict.may_be_fetched) return;
+  const bool leads = standing_.view().state == NodeState::kPrimary;
+  if (leads && !links_.records.known()->paused) return step_down_();
+  const auto instance = service_.serving.borrow();
+  if (!instance) return;
+  if (!leads) return instance->note_damage(verdict.pages);
+  // A page that is whole but differs is left alone, since writes may have built on it.
+  if (instance->promoted()) {
+    mend_in_place(instance->cache(), unreadable_pages(instance->cache(), verdict.range), links_,
+                  verdict.suspects, EitherStop(stop, instance.recalled()).token());
   }
-  return {};
 }
 
 }  // namespace tideline

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <set>
-
+#include "node/duties/page_verdict.h"
 #include "node/parts/links.h"
 #include "node/parts/service.h"
 #include "node/parts/standing.h"
@@ -11,7 +10,8 @@
 namespace tideline {
 
 // Compares this node's pages on disk with another's, a few at a time, so that all are read once in each
-// `page_check_interval`. A standby that stands out among three has its pages mended.
+// `page_check_interval`. A standby that stands out among three has its pages mended. It also vets a primary's
+// pages.
 class PageCheck {
  public:
   // A primary calls `step_down` first, which spares its clients a failover. Under `pause` it mends in place.
@@ -22,10 +22,10 @@ class PageCheck {
 
  private:
   void run(const std::stop_token& stop);
+  void vet_as_primary(const std::stop_token& stop);
   bool rest(Duration time, const std::stop_token& stop);  // False once stopped.
   Result<> check(PageRange range, const std::stop_token& stop);
-  Result<> mend_as_primary(PageRange range, const std::set<std::string>& suspects,
-                           const std::stop_token& stop);
+  void act_on(const PageVerdict& verdict, const std::stop_token& stop);
 
   const Config& config_;
   Storage& storage_;
@@ -37,6 +37,7 @@ class PageCheck {
   std::uint64_t checked_ = 0;
   std::map<PageId, std::string> findings_;  // That nothing has mended yet, by the first page of their range.
   Task task_;
+  Task vetting_;
 };
 
 }  // namespace tideline

@@ -39,6 +39,7 @@ Result<bool> describe(Repository& repository, BackupInfo& info, const std::stop_
     if (!contents.has_plan && !TRY(folder.plan())) {
       return fail(ErrorCode::kCorrupt, "{} is missing from the repository", folder.key(BackupFolder::kPlan));
     }
+    if (contents.is_spoiled) TRY(folder.require_unspoiled());
     info = info_of(info.id, **outcome);
     info.kept_by_hand = contents.kept_by_hand;
     return true;

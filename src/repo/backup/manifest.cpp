@@ -158,9 +158,10 @@ Result<BackupFolder::Contents> BackupFolder::contents() const {
     contents.has_outcome |= object.name == kOutcome;
     contents.kept_by_hand |= object.name == kKept;
     contents.is_copy |= object.name == kCopyOf;
-    contents.expired |= object.name == kExpired;
+    contents.is_spoiled |= object.name == kSpoiled;
+    contents.has_expirys_mark |= object.name == kExpired;
   }
-  contents.expired &= !contents.has_plan;
+  contents.expired = contents.has_expirys_mark && !contents.has_plan;
   return contents;
 }
 
@@ -169,6 +170,12 @@ Result<> BackupFolder::require_unexpired(bool damaged) const {
   if (!found.expired && (found.has_plan || damaged)) return {};
   return fail(ErrorCode::kConflict, "backup {} has just expired; see what is left with `backup list`",
               Path(path_).filename().string());
+}
+
+Result<> BackupFolder::require_unspoiled() const {
+  const Result<Bytes> why = repository_.get(key(kSpoiled), stop_);
+  if (!why) return why.error().code == ErrorCode::kNotFound ? Result<>() : fail(why.error());
+  return fail(ErrorCode::kCorrupt, "{} was taken from a node that lacked changes: {}", path_, *why);
 }
 
 Result<std::optional<BackupPlan>> BackupFolder::plan() const { return read<BackupPlan>(kPlan); }
@@ -221,7 +228,7 @@ bool BackupFolder::names_own_object(std::string_view key) {
   if (name.starts_with(kPieceListPrefix))
     return numbers_in<1>(name.substr(kPieceListPrefix.size())).has_value();
   return name == kPlan || name == kOutcome || name == kExpired || name == kExact || name == kKept ||
-         name == kCopyOf || LeaseName::parse(name);
+         name == kCopyOf || name == kSpoiled || LeaseName::parse(name);
 }
 
 Result<std::vector<Listing::Object>> BackupFolder::own_objects() const {
@@ -285,6 +292,7 @@ Result<> BackupFolder::require_stored(const std::vector<Piece>& pieces) const {
 
 Result<Outcome> BackupFolder::whole_manifest(std::uint64_t most_slices) const {
   Outcome found = TRY(manifest());
+  if (TRY(repository_.store().has(key(kSpoiled), stop_))) TRY(require_unspoiled());
   if (found.plan.slice_count() <= most_slices) TRY(require_stored(TRY(listed_pieces(found))));
   return found;
 }

@@ -7,6 +7,7 @@
 //   pages/<slice>-<mark>-<timeline id>   A piece: the pages of one slice of the address space.
 //   pieces-<nonce>          The list of pieces.
 //   outcome                 The manifest, or why it failed. One name for both, so only one can win.
+//   spoiled                 It lacks a change that the shard's pages have. Says which; see spoiled_backups.h.
 //   expired                 Expiry means to remove it, and takes the plan first.
 #pragma once
 
@@ -109,6 +110,7 @@ class BackupFolder {
   static constexpr const char* kPages = "pages";
   static constexpr const char* kExact = "exact";
   static constexpr const char* kKept = "kept";
+  static constexpr const char* kSpoiled = "spoiled";
   static constexpr const char* kCopyOf = "copy-of";  // A copy's plan, from before its first piece.
 
   struct Contents {
@@ -120,6 +122,8 @@ class BackupFolder {
     bool has_outcome = false;
     bool kept_by_hand = false;
     bool is_copy = false;
+    bool is_spoiled = false;
+    bool has_expirys_mark = false;
     // The mark alone is not enough: it also reaches a copy of the repository that is sent no removals.
     bool expired = false;
   };
@@ -135,6 +139,8 @@ class BackupFolder {
   [[nodiscard]] Result<Contents> contents() const;
   // For a reader that has just taken its lease. A backup that lists as damaged may lack its plan anyway.
   [[nodiscard]] Result<> require_unexpired(bool damaged = false) const;
+  // kCorrupt if the backup is marked as spoiled.
+  [[nodiscard]] Result<> require_unspoiled() const;
   [[nodiscard]] Result<std::optional<BackupPlan>> plan() const;
   [[nodiscard]] Result<std::optional<Outcome>> outcome() const;
   // The outcome of a backup that must be complete.

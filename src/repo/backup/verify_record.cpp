@@ -8,10 +8,10 @@
 
 #include "base/checksum.h"
 #include "repo/archive/archive_index.h"
-#include "repo/archive/pulse.h"
 #include "repo/backup/backup_list.h"
 #include "repo/backup/manifest.h"
 #include "repo/store/names.h"
+#include "repo/store/vetted_mark.h"
 
 namespace tideline::repo {
 namespace {
@@ -89,12 +89,7 @@ Check decode_failed(std::string_view text) {
 Result<> store_finding(Repository& repository, const std::string& report_name, const Check& check,
                        const std::stop_token& stop) {
   const std::string name = fmt::format("/{}-{}", report_name, std::to_underlying(check.kind));
-  if (repository.is_encrypted()) {
-    // A primary of 0.5.0 must learn which backup not to build on.
-    const std::vector<Pulse> pulses = read_pulses(repository, stop).value_or(std::vector<Pulse>());
-    if (pulses.empty() || !pulses.back().before_0_6)
-      return repository.put(kSealedFindingsFolder + name, encode(check), stop);
-  }
+  if (repository.is_encrypted()) return repository.put(kSealedFindingsFolder + name, encode(check), stop);
   return repository.put_plain(kFindingsFolder + name, Blob(encode(check)), stop);
 }
 
@@ -145,7 +140,10 @@ bool Finding::is_sealed() const { return Path(key).parent_path() == kSealedFindi
 Result<std::vector<Finding>> read_findings(Repository& repository, const std::stop_token& stop) {
   std::vector<Finding> findings;
   for (const char* folder : {kFindingsFolder, kSealedFindingsFolder}) {
-    const Listing listing = TRY(repository.list(folder, stop));
+    Listing listing = TRY(repository.list(folder, stop));
+    const bool may_be_forged =
+        folder == kFindingsFolder && repository.is_encrypted() && !listing.objects.empty();
+    if (may_be_forged && TRY(is_vetted(repository, stop))) listing.objects.clear();
     for (const auto& [name, bytes] : listing.objects) {
       Finding finding{fmt::format("{}/{}", folder, name),
                       fmt::format("{}/{}.txt", kReportsFolder, name.substr(0, name.rfind('-')))};
@@ -157,9 +155,20 @@ Result<std::vector<Finding>> read_findings(Repository& repository, const std::st
       finding.check = decode_failed(read.value_or(Bytes()));
       findings.push_back(std::move(finding));
     }
-    if (listing.folders.empty()) break;
+    if (listing.folders.empty() && !may_be_forged) break;  // Otherwise they may just have been sealed.
   }
   return findings;
+}
+
+Result<> seal_plain_findings(Repository& repository, const std::stop_token& stop) {
+  if (!repository.is_encrypted()) return {};
+  for (const Finding& finding : TRY(read_findings(repository, stop))) {
+    if (finding.is_sealed()) continue;
+    const Path sealed = Path(kSealedFindingsFolder) / Path(finding.key).filename();
+    TRY(repository.put(sealed.string(), encode(finding.check), stop));
+    TRY(repository.tidy(std::array{finding.key}, stop));
+  }
+  return {};
 }
 
 std::set<std::string> damaged_objects(const std::vector<Finding>& findings) {

@@ -4,7 +4,8 @@
 //   reports/<time>-<random>.txt    One for each verification.
 //   findings/<report's name>-<n>   One for each check that failed, until the same has been checked again.
 //
-// Sealed findings lie in findings/sealed/, where 0.5.0 does not look. None is sealed while that leads.
+// Sealed findings lie in findings/sealed/. 0.5.0 wrote plain ones into an encrypted repository too, as anyone
+// could without the key. Those count only until the repository is vetted; see store/vetted_mark.h.
 #pragma once
 
 #include <optional>
@@ -46,6 +47,8 @@ struct Finding {
   [[nodiscard]] bool is_sealed() const;
 };
 [[nodiscard]] Result<std::vector<Finding>> read_findings(Repository& repository, const std::stop_token& stop);
+// Replaces the plain findings of an encrypted repository by sealed ones. It may be repeated.
+[[nodiscard]] Result<> seal_plain_findings(Repository& repository, const std::stop_token& stop);
 [[nodiscard]] std::set<std::string> damaged_objects(const std::vector<Finding>& findings);
 // One of them that a restore from that backup reads.
 [[nodiscard]] std::optional<std::string> damaged_in_backup(const std::set<std::string>& keys,

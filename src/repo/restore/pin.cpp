@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
-#include "repo/backup/verify_record.h"
 #include "repo/store/names.h"
 
 namespace tideline::repo {
@@ -20,6 +18,7 @@ constexpr std::string_view kBeforeOther = "the other repository, ";
 
 std::string holder_for(const std::string& other_url) { return std::string(kBeforeOther) + other_url; }
 
+// 0.6.0 placed these to stop the expiry of 0.5.0. They hold nothing.
 bool is_for_finding(const Pin& pin) { return pin.id >> 32U == kIdOfFindings >> 32U; }
 
 std::string key_of(const Pin& pin) {
@@ -179,26 +178,6 @@ Result<> place_pin(Repository& repository, const PastMoment& moment, std::uint64
   Result<> present = moment.require_backups(repository, stop);
   if (placed && !present) (void)repository.remove(key_of(pin), stop);
   return present;
-}
-
-// Pins are listed first, and stored after their findings. So none is taken from a finding that is new.
-Result<> match_pins_to_findings(Repository& repository, const std::stop_token& stop) {
-  if (!repository.is_encrypted()) return {};
-  std::vector<std::string> spare;
-  for (const Pin& pin : TRY(stored_pins(repository, stop))) {
-    if (is_for_finding(pin)) spare.push_back(key_of(pin));
-  }
-  for (const Finding& finding : TRY(read_findings(repository, stop))) {
-    const Pin pin{kIdOfFindings + crc32c(finding.key)};
-    if (!finding.is_sealed() || finding.check.kind == Check::Kind::kStatements ||
-        std::erase(spare, key_of(pin)) != 0)
-      continue;
-    Result<> placed =
-        store_pin(repository, pin, "a failed verification that only 0.6.0 and later can read", stop);
-    if (!placed && placed.error().code != ErrorCode::kExists) return placed;
-  }
-  TRY(repository.tidy(spare, stop));
-  return {};
 }
 
 Result<bool> release_pin(Repository& repository, std::uint64_t id, const std::stop_token& stop,

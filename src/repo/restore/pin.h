@@ -59,9 +59,6 @@ struct Pin {
                                         const std::stop_token& stop);
 // Gives `to` just those pins for an original that `from` has.
 [[nodiscard]] Result<> copy_pins_for_originals(Repository& from, Repository& to, const std::stop_token& stop);
-// 0.5.0 cannot read a sealed finding, and would count a damaged backup as sound. So each that concerns the
-// repository has a pin that stops its expiry, and that this release neither heeds nor lists.
-[[nodiscard]] Result<> match_pins_to_findings(Repository& repository, const std::stop_token& stop);
 // False if there was none. `other_url` is that of the shard's other repository, if the caller knows it.
 [[nodiscard]] Result<bool> release_pin(Repository& repository, std::uint64_t id, const std::stop_token& stop,
                                        const std::string& other_url = {});

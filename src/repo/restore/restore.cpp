@@ -4,6 +4,7 @@
 
 #include "log/data_folder.h"
 #include "log/log.h"
+#include "log/pages_vetted.h"
 #include "log/unfinished_work.h"
 #include "redo/bulk_replay.h"
 #include "repo/archive/archive_stretches.h"
@@ -107,7 +108,11 @@ class Restore {
 
     SliceProgress kept = is_ours(control_->state()) ? left_by_earlier_run() : TRY(survey());
     TRY(drop_what_is_too_old(kept, archive));
-    if (!is_ours(control_->state())) TRY(require_room_in_place_of(*control_, plan_.page_bytes, kept));
+    if (!is_ours(control_->state())) {
+      // The last refusal comes before the first write, so a refused folder is as it was.
+      TRY(require_room_in_place_of(*control_, plan_.page_bytes, kept));
+      TRY(used_folder().write_large_values(kept, stop_));
+    }
     TRY(claim_folder(kept));
     TRY(fault_point("restore.begun"));
     const Result<> replayed = replay(kept, archive);
@@ -142,9 +147,13 @@ class Restore {
   }
 
   Result<SliceProgress> survey() const {
-    // A survey takes room for large values, so none begins if the pages would not fit with every slice kept.
+    // A survey reads the whole folder, so none begins if the pages would not fit with every slice kept.
     TRY(require_room_in_place_of(*control_, plan_.page_bytes, {.beyond = plan_.target}));
-    return UsedFolder{*control_, *repository_, plan_, pages_.slice_pages(), threads_, options_}.survey(stop_);
+    return used_folder().survey(stop_);
+  }
+
+  UsedFolder used_folder() const {
+    return {*control_, *repository_, plan_, pages_.slice_pages(), threads_, options_};
   }
 
   // A slice from before the backup is worth keeping if the log in between is there, and smaller than all that
@@ -287,6 +296,7 @@ Result<> remove_all_but_pages(const Path& data_dir) {
 }
 
 Result<> mark_restore_finished(Control& control, std::uint64_t page_count) {
+  (void)note_pages_vetted(control.data_dir());  // Without that note, its node only compares them once.
   return control.update([&](ControlState& state) {
     state.page_count = page_count;
     state.condition = Condition::kSound;

@@ -33,8 +33,9 @@ struct RestorePlan {
   std::optional<ArchivedCommit> last_commit;
   std::uint64_t page_bytes = 0;
   std::vector<std::string> warnings;
-  bool beside_inexact_backups = false;  // A folder that came from one may hold old pages that look right.
-  bool later_log_expired = false;       // So the target is short of the archive's end, though none was given.
+  // A used folder may hold old pages that look right, as when it came from a backup that is not exact.
+  bool doubts_used_folder = false;
+  bool later_log_expired = false;  // So the target is short of the archive's end, though none was given.
 
   [[nodiscard]] Lsn needs_from() const {
     return backups.empty() ? Lsn() : backups.front().start.value_or(Lsn());

@@ -39,7 +39,7 @@ class Planner {
     if (plan_.target == Lsn()) return fail(ErrorCode::kInvalid, "the target lies before the shard began");
     plan_.history = history_before(plan_.archive_history, plan_.target);
     TRY(choose_backups());
-    plan_.beside_inexact_backups = !std::ranges::all_of(backups_, &BackupInfo::exact);
+    plan_.doubts_used_folder = !std::ranges::all_of(backups_, &BackupInfo::exact);
     const auto seen_whole = archive_.require_quickly(plan_.replay_start, plan_.target,
                                                      quick_ ? kBatchesInAQuickPlan : kAnyNumber);
     if (!seen_whole && seen_whole.error().code == ErrorCode::kCorrupt) {

@@ -37,6 +37,24 @@ bool only_upkeep_from(Log& log, Lsn from) {
   return true;
 }
 
+// The slice's pages that only the folder's log holds, in this task's buffer. Nothing if one is damaged.
+Result<std::optional<std::vector<PageBuffer>>> read_large_values(PageFiles& files, std::uint64_t slice,
+                                                                 std::uint64_t slice_pages,
+                                                                 const std::stop_token& stop) {
+  if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
+  Blob& memory = task_local<ObjectBuffers>().contents;
+  memory.resize(slice_pages * kPageBytes);
+  std::vector<PageBuffer> pages;
+  for (std::size_t i = 0; i < slice_pages; ++i) {
+    const PageId id{slice * slice_pages + i};
+    if (TRY(files.version_of(id)).logged) pages.push_back({id, memory.data() + i * kPageBytes});
+  }
+  TRY(files.read(pages));
+  const auto is_intact = [](const PageBuffer& each) { return page_is_intact(each.id, each.page); };
+  if (!std::ranges::all_of(pages, is_intact)) return std::nullopt;
+  return pages;
+}
+
 // The control file says up to where the pages are complete and on the target's history. The pages, the notes
 // of their positions and the archive must all bear that out.
 class Survey {
@@ -47,7 +65,7 @@ class Survey {
     const Result<> read = read_pages();
     if (!read && read.error().code != ErrorCode::kCorrupt) return fail(read.error());
     if (!folder_.options.accept_data_loss) TRY(require_archived());
-    if (folder_.plan.beside_inexact_backups) return SliceProgress();
+    if (folder_.plan.doubts_used_folder) return SliceProgress();
     if (!read || state_.condition != Condition::kSound || newest_shared_.position == Lsn())
       return SliceProgress();
     ArchiveIndex archive = TRY(ArchiveIndex::open(folder_.repository, folder_.plan.archive_history, stop_));
@@ -58,8 +76,7 @@ class Survey {
     // The restore must note its progress before the log goes.
     room_for_values_ = TRY(disk_space(folder_.control.data_dir() / data_folder::kPages)).free_bytes / 4 * 3;
     TRY(parallel_for("restore-survey", folder_.threads, kept_.slices.size(),
-                     [&](std::size_t slice) { return write_logged_pages(slice); }));
-    TRY(files_->sync());
+                     [&](std::size_t slice) { return drop_unless_values_fit(slice); }));
     return std::move(kept_);
   }
 
@@ -115,22 +132,10 @@ class Survey {
     return {};
   }
 
-  // The folder's log will go, and with it the records that stand for large values.
-  Result<> write_logged_pages(std::uint64_t slice) {
-    if (stop_.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
+  Result<> drop_unless_values_fit(std::uint64_t slice) {
     if (!kept_.slices[slice]) return {};
-    Blob& memory = task_local<ObjectBuffers>().contents;
-    memory.resize(kept_.slice_pages * kPageBytes);
-    std::vector<PageBuffer> pages;
-    for (std::size_t i = 0; i < kept_.slice_pages; ++i) {
-      const PageId id{slice * kept_.slice_pages + i};
-      if (TRY(files_->version_of(id)).logged) pages.push_back({id, memory.data() + i * kPageBytes});
-    }
-    TRY(files_->read(pages));
-    const auto is_intact = [](const PageBuffer& each) { return page_is_intact(each.id, each.page); };
-    if (!std::ranges::all_of(pages, is_intact) || !take_room(pages.size() * kPageBytes) ||
-        !files_->write(pages))
-      kept_.slices[slice].reset();
+    const auto values = TRY(read_large_values(*files_, slice, kept_.slice_pages, stop_));
+    if (!values || !take_room(values->size() * kPageBytes)) kept_.slices[slice].reset();
     return {};
   }
 
@@ -243,6 +248,20 @@ Result<SliceProgress> UsedFolder::survey(const std::stop_token& stop) const {
   Result<SliceProgress> kept = Survey(*this, stop).run();
   control.kept().files().close_all();  // Or their removal would free no room.
   return kept;
+}
+
+Result<> UsedFolder::write_large_values(SliceProgress& kept, const std::stop_token& stop) const {
+  if (std::ranges::none_of(kept.slices, &std::optional<Lsn>::has_value)) return {};
+  const auto files = TRY(PageFiles::open(control, 0));
+  TRY(parallel_for("restore-values", threads, kept.slices.size(), [&](std::size_t slice) -> Result<> {
+    if (!kept.slices[slice]) return {};
+    const auto values = TRY(read_large_values(*files, slice, slice_pages, stop));
+    if (!values || !files->write(*values)) kept.slices[slice].reset();
+    return {};
+  }));
+  TRY(files->sync());
+  control.kept().files().close_all();
+  return {};
 }
 
 }  // namespace tideline::repo

@@ -362,7 +362,6 @@ class Verifier {
     const Result<std::string> stored = store_verification(*repository_, record_, stop_);
     report_.stored_as = stored.value_or("");
     if (!stored) report_.unstored_because = stored.error().message;
-    (void)match_pins_to_findings(*repository_, stop_);  // The next verification tries again.
   }
 
   const std::shared_ptr<Repository> repository_;

@@ -1,6 +1,8 @@
 #include "node/roles/following/admission.h"
 
+#include "base/logging.h"
 #include "node/common/waiting.h"
+#include "node/duties/page_vetting.h"
 #include "node/peers/standbys.h"
 #include "node/roles/copies.h"
 #include "node/roles/lost_numbers.h"
@@ -17,6 +19,7 @@ constexpr Duration kLagSampleGap = 20ms;
 constexpr Duration kNoticeTime = 30ms;
 constexpr Duration kNamingTime = 2s;
 constexpr Duration kLongestProof = 5s;
+constexpr Duration kLongestVettingGap = 10s;
 
 }  // namespace
 
@@ -56,6 +59,7 @@ Result<> Admission::catch_up(const std::stop_token& stop) {
       std::max({primary.saved, link_.receiver().primary().saved, primary.history.entries().back().start + 1});
   await_unrivalled_primary(stop);
   PositionTrail saved(kCurrentWithin);
+  bool is_vetted = !needs_vetting(node_.storage);
   while (!stop.stop_requested() && !instance.failure()) {
     saved.note(now(), link_.receiver().primary().saved);
     if (!replayed.wait(std::max(least, saved.since(now() - kCurrentWithin)), now() + kLagSampleGap, stop))
@@ -63,10 +67,14 @@ Result<> Admission::catch_up(const std::stop_token& stop) {
     if (choice_.resync_waits()) return choice_.make_room_for_resync(stop);
     const Lsn reached = replayed.get();
     if (instance.replayer().consistent() && TRY(instance.ready_for_clients())) {
-      serving_ = true;
+      serving_ = is_vetted;
       // Under a heavy load, replay may never be idle enough to see this itself.
       ReplayTarget(instance.cache()).note_caught_up();
       serve_copies(node_.standing, node_.links, node_.service);
+      if (!is_vetted) {
+        is_vetted = await_vetting(stop);
+        continue;  // That may have taken long, so it must be current anew.
+      }
       if (await_sync_set(stop))
         open_standby(node_.standing, node_.links, node_.service, link_.leader(), node_.turn.timeline,
                      link_.following(), stop);
@@ -75,6 +83,33 @@ Result<> Admission::catch_up(const std::stop_token& stop) {
     (void)replayed.wait(reached + 1, now() + kLagSampleGap, stop);
   }
   return {};
+}
+
+// Until then the node saves writes, but answers no query, takes no backup and is no switchover's choice.
+bool Admission::await_vetting(const std::stop_token& stop) {
+  Instance& instance = *node_.service.instance();
+  const auto say = [&](std::string_view what) {
+    node_.standing.set_reason(
+        fmt::format("{}, and comparing its pages once after the upgrade: {}", link_.following(), what),
+        false);
+  };
+  const auto show = [&](int percent) { say(fmt::format("{}% done", percent)); };
+  std::string reported;
+  for (Backoff pause(kDamageCheckGap, kLongestVettingGap); !instance.failure();) {
+    const Result<std::optional<PageVerdict>> wrong = vet_pages(node_.links, instance, show, stop);
+    if (!wrong) {
+      say(wrong.error().message);
+    } else if (const std::optional<PageVerdict>& verdict = *wrong) {
+      if (std::exchange(reported, verdict->finding) != verdict->finding)
+        report_error("pages.differ", "{}", reported);
+      if (verdict->may_be_fetched) instance.note_damage(verdict->pages);
+      say(fmt::format("{}. If the primary is right, run `tideline resync {}`", reported, node_.config.name));
+    } else {
+      return true;
+    }
+    if (instance.failure() || !sleep_for(pause.next(), stop)) break;
+  }
+  return false;
 }
 
 // After a disk is restored, this machine's member of etcd may name a deposed primary, which lacks commits

@@ -20,6 +20,7 @@ class Admission {
  private:
   [[nodiscard]] bool await_passing_of_lost_numbers(const std::stop_token& stop);
   [[nodiscard]] Result<> catch_up(const std::stop_token& stop);
+  [[nodiscard]] bool await_vetting(const std::stop_token& stop);
   void await_unrivalled_primary(const std::stop_token& stop);
   [[nodiscard]] bool is_needed_in_sync_set(const ShardRecord& record) const;
   [[nodiscard]] bool await_sync_set(const std::stop_token& stop);
