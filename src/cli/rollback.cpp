@@ -97,16 +97,11 @@ Result<> ask(const RollbackFlags& flags, const ShardRecord& record, Lsn target) 
 }
 
 void describe_numbers(const Json& summary) {
-  if (!summary.at("archive_ends_early_at").is_null() || summary.at("log_unread"))
-    fmt::print(
-        "Sequences leap, usually by ten million. They may give numbers of the lost log again that lie beyond "
-        "that.\n");
-  if (summary.at("numbers_unnamed")) {
-    fmt::print(
-        "Past the target, a sequence was created, altered or restarted under 0.4.0 or earlier, whose log "
-        "does not say which; or in a transaction whose start the archive lacks.\n"
-        "It may give its later numbers again: move it on with setval before clients write.\n");
-  }
+  if (!summary.at("archive_ends_early_at").is_null() || summary.at("log_unread") ||
+      summary.at("numbers_unnamed"))
+    fmt::print("Sequences leap, since the numbers that they gave could not all be read.\n");
+  if (summary.at("log_unread") || summary.at("numbers_unnamed"))
+    fmt::print("One that went further than its leap needs setval before clients write.\n");
   if (summary.at("sequences").empty()) return;
   Table table({"SEQUENCE", "LOWEST", "HIGHEST"});
   for (const Json& each : summary.at("sequences"))

@@ -82,6 +82,8 @@ DatabaseStatistics Database::statistics() const {
   return total;
 }
 
+const DatabaseOptions& Database::options() const { return parts_->options; }
+
 PageCache& Database::cache() const { return parts_->cache; }
 
 }  // namespace tideline::txn

@@ -41,6 +41,9 @@ struct DatabaseOptions {
   // Asked before each write is logged, so it must be cheap; refuses with kDiskFull. Commits
   // never ask, and clean-up asks the log. `frees_space` marks dropping a tree, or erasing or locking a row.
   std::function<Result<>(bool frees_space)> admit_write;
+  // How far the log would outlive the loss of every node, and a request that it soon be all. See LeapGuard.
+  std::function<Lsn()> archived = [] { return Lsn::max(); };
+  std::function<void()> hurry_archive = [] {};
   // Off, only clean_up() does the work.
   bool background_clean_up = true;
 };
@@ -106,6 +109,7 @@ class Database {
   [[nodiscard]] std::vector<Activity> activity() const;
   [[nodiscard]] DatabaseStatistics statistics() const;
   [[nodiscard]] PageCache& cache() const;
+  [[nodiscard]] const DatabaseOptions& options() const;
 
   struct Parts;
   [[nodiscard]] Parts& parts() const { return *parts_; }

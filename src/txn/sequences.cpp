@@ -43,14 +43,21 @@ void Sequences::forget(TreeId sequence) {
   entries_.erase(sequence);
 }
 
-Result<std::optional<std::int64_t>> Sequences::next(PageCache& cache, TreeId sequence,
+Result<> Sequences::Entry::prepare(PageCache& cache, TreeId sequence, const SequenceRules& its_rules,
+                                   bool is_guarded) {
+  if (!state) state = TRY(read_logged(cache, sequence, logged_at)).value_or(SequenceState{its_rules.start});
+  if (is_guarded && !archived) archived.emplace(state->last);
+  return {};
+}
+
+Result<std::optional<std::int64_t>> Sequences::next(Database::Parts& database, TreeId sequence,
                                                     const SequenceRules& rules, const RangePayload& payload,
-                                                    Lsn& dependency) {
+                                                    LeapGuard* guard, Lsn& dependency) {
+  PageCache& cache = database.cache;
   const auto entry = entry_of(sequence);
   const std::lock_guard lock(entry->mutex);
-  if (!entry->state) {
-    entry->state = TRY(read_logged(cache, sequence, entry->logged_at)).value_or(SequenceState{rules.start});
-  }
+  const bool is_guarded = guard != nullptr && guard->rules != nullptr;
+  TRY(entry->prepare(cache, sequence, rules, is_guarded));
   const std::optional<std::int64_t> value = value_after(*entry->state, rules);
   if (value &&
       (entry->logged_values == 0 || entry->rules != rules || entry->payload_version < payload.version)) {
@@ -63,6 +70,10 @@ Result<std::optional<std::int64_t>> Sequences::next(PageCache& cache, TreeId seq
     }
     entry->logged_at =
         TRY(write_state(cache, sequence, end, payload.encode ? payload.encode(*value, end.last) : Bytes()));
+    if (is_guarded) {
+      entry->archived->note_logged(rules, end.last, entry->logged_at, database.options.archived());
+      if (entry->payload_version != payload.version) entry->archived->forget_leap();
+    }
     entry->logged_values = count;
     entry->rules = rules;
     entry->payload_version = payload.version;
@@ -71,6 +82,8 @@ Result<std::optional<std::int64_t>> Sequences::next(PageCache& cache, TreeId seq
   if (value) {
     --entry->logged_values;
     entry->state = {*value, true};
+    if (is_guarded && !entry->archived->is_known_safe(rules, *value))
+      guard->must_archive = entry->archived->must_archive(*guard, *value, database.options.archived());
   }
   return value;
 }
@@ -84,13 +97,31 @@ Result<> Sequences::Entry::set(PageCache& cache, TreeId sequence, SequenceState 
   return {};
 }
 
-Result<> Sequences::set(PageCache& cache, TreeId sequence, SequenceState state, const RangePayload& payload,
-                        Lsn& dependency) {
+Result<> Sequences::set(Database::Parts& database, TreeId sequence, SequenceState state,
+                        const RangePayload& payload, LeapGuard* guard, Lsn& dependency) {
   const auto entry = entry_of(sequence);
   const std::lock_guard lock(entry->mutex);
-  TRY(entry->set(cache, sequence, state, payload));
+  const bool is_guarded = guard != nullptr && guard->rules != nullptr;
+  if (is_guarded) TRY(entry->prepare(database.cache, sequence, *guard->rules, true));
+  TRY(entry->set(database.cache, sequence, state, payload));
   dependency = std::max(dependency, entry->logged_at);
+  if (!is_guarded) return {};
+  const Lsn archived = database.options.archived();
+  entry->archived->note_logged(*guard->rules, state.last, entry->logged_at, archived);
+  if (state.called) guard->must_archive = entry->archived->must_archive(*guard, state.last, archived);
   return {};
+}
+
+void Sequences::withhold(TreeId sequence) {
+  const auto entry = entry_of(sequence);
+  const std::lock_guard lock(entry->mutex);
+  entry->archived.emplace(std::nullopt);
+}
+
+void withhold_until_archived(Database& database, TreeId sequence) {
+  Primary* const primary = database.parts().primary.load();
+  CHECK(primary != nullptr);
+  primary->sequences.withhold(sequence);
 }
 
 Result<> Sequences::move(PageCache& cache, TreeId sequence, const SequenceMove& choose,

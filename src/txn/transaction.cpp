@@ -365,16 +365,17 @@ std::vector<ListedAdvisoryLock> Transaction::all_advisory_locks() const {
 }
 
 Result<std::optional<std::int64_t>> Transaction::next_value(TreeId sequence, const SequenceRules& rules,
-                                                            const RangePayload& payload) {
+                                                            const RangePayload& payload, LeapGuard* guard) {
   Primary& primary = *TRY(state_->primary());
   TRY(state_->database.admit(false));
-  return primary.sequences.next(state_->database.cache, sequence, rules, payload, state_->reader.dependency);
+  return primary.sequences.next(state_->database, sequence, rules, payload, guard, state_->reader.dependency);
 }
 
-Result<> Transaction::set_sequence(TreeId sequence, SequenceState state, const RangePayload& payload) {
+Result<> Transaction::set_sequence(TreeId sequence, SequenceState state, const RangePayload& payload,
+                                   LeapGuard* guard) {
   Primary& primary = *TRY(state_->primary());
   TRY(state_->database.admit(false));
-  return primary.sequences.set(state_->database.cache, sequence, state, payload, state_->reader.dependency);
+  return primary.sequences.set(state_->database, sequence, state, payload, guard, state_->reader.dependency);
 }
 
 Result<std::optional<SequenceState>> Transaction::read_sequence(TreeId sequence) {

@@ -91,12 +91,24 @@ struct SequenceRules {
   std::int64_t max = INT64_MAX;
   bool cycle = false;
   bool operator==(const SequenceRules&) const = default;
+
+  [[nodiscard]] bool is_past(std::int64_t one, std::int64_t other) const {
+    return increment > 0 ? one > other : one < other;
+  }
 };
 
 // Gives the payload for a log record that lets a sequence give these numbers.
 struct RangePayload {
   std::function<Bytes(std::int64_t first, std::int64_t last)> encode;
   std::uint64_t version = 0;  // Of the names in it. A higher one begins a new range.
+};
+
+// Keeps a sequence within the leap that it would make if the log that is not archived were lost.
+struct LeapGuard {
+  const SequenceRules* rules = nullptr;  // Null guards nothing.
+  // How far the leap from `from` goes at least. It need not tell more than whether that reaches `wanted`.
+  std::function<std::optional<std::int64_t>(std::int64_t from, std::int64_t wanted)> reach;
+  Lsn must_archive;  // The answer: the number may be given only once the log is archived up to here.
 };
 
 struct SequenceState {
@@ -340,8 +352,10 @@ class Transaction {
   // A sequence is a tree, created or well-known, that is used for nothing else. Its values ignore
   // rollbacks, and a failover may skip some. Empty when the sequence is exhausted.
   [[nodiscard]] Result<std::optional<std::int64_t>> next_value(TreeId sequence, const SequenceRules& rules,
-                                                               const RangePayload& payload = {});
-  [[nodiscard]] Result<> set_sequence(TreeId sequence, SequenceState state, const RangePayload& payload = {});
+                                                               const RangePayload& payload = {},
+                                                               LeapGuard* guard = nullptr);
+  [[nodiscard]] Result<> set_sequence(TreeId sequence, SequenceState state, const RangePayload& payload = {},
+                                      LeapGuard* guard = nullptr);
   // Empty if never used or set. A standby gives the end of the logged range.
   [[nodiscard]] Result<std::optional<SequenceState>> read_sequence(TreeId sequence);
 

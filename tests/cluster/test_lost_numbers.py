@@ -9,6 +9,11 @@ from unarchived_writes import TABLE, crash, repository_away, write_without_n3_an
 
 DRAW = "INSERT INTO payments (memo) SELECT '' FROM generate_series(1, 3000) RETURNING id"
 NEXT = "SELECT nextval('payments_id_seq')"
+# A sequence would wait for the archive before it went this far, but one that takes its name does not.
+BEYOND_A_LEAP = (
+    f"ALTER SEQUENCE payments_id_seq RENAME TO former; CREATE SEQUENCE payments_id_seq START {2**50}",
+    NEXT,
+)
 
 
 def accept_the_loss(shard):
@@ -36,10 +41,19 @@ def test_sequences_leap_once_past_log_that_is_gone(steady_shard):
     assert shard.sql(NEXT, node=shard.primary()) == [(after + 1024,)]
 
 
+def test_a_sequence_passes_any_number_of_log_that_is_gone(steady_shard):
+    shard = steady_shard
+    draw = NEXT + " FROM generate_series(1, 100)"
+    given = write_without_n3_and_crash(shard, draw + ", setval('payments_id_seq', 10000000)")
+    accept_the_loss(shard)
+    for name in ("n1", "n2"):
+        shard.run("node", "remove", name, "--accept-one-copy")
+    assert min(shard.sql(draw, node=shard.primary())) > max(given)
+
+
 def test_a_sequence_passes_the_numbers_of_lost_log_that_has_returned(steady_shard):
     shard = steady_shard
-    beyond_a_leap = "SELECT nextval('payments_id_seq') FROM setval('payments_id_seq', 5000000000)"
-    given = write_without_n3_and_crash(shard, beyond_a_leap)
+    given = write_without_n3_and_crash(shard, *BEYOND_A_LEAP)
     accept_the_loss(shard)
     shard.run("cluster", "start", "n1")
     shard.await_state("n1", "standby")
@@ -49,7 +63,7 @@ def test_a_sequence_passes_the_numbers_of_lost_log_that_has_returned(steady_shar
 
 def test_so_it_does_after_a_rollback_in_between(steady_shard):
     shard = steady_shard
-    given = write_without_n3_and_crash(shard, NEXT + " FROM setval('payments_id_seq', 5000000000)")
+    given = write_without_n3_and_crash(shard, *BEYOND_A_LEAP)
     accept_the_loss(shard)
     shutil.rmtree(shard.dir / "n2")
     shard.run("cluster", "start", "n2")
@@ -69,7 +83,9 @@ def test_so_it_does_after_a_rollback_that_accepted_the_loss(steady_shard):
     shard.sql("CREATE SEQUENCE invoice")
     shard.run("backup", "create")
     shard.run("restore-point", "good")
-    given = write_without_n3_and_crash(shard, "SELECT nextval('invoice') FROM setval('invoice', 5000000000)")
+    given = write_without_n3_and_crash(
+        shard, *(step.replace("payments_id_seq", "invoice") for step in BEYOND_A_LEAP)
+    )
     shutil.rmtree(shard.dir / "n3")
     shard.run("restore", "--to-name", "good", "--into", shard.dir / "n3")
     shard.run("rollback", "n3", "--yes", "--accept-data-loss")
@@ -82,7 +98,7 @@ def test_so_it_does_after_a_rollback_that_accepted_the_loss(steady_shard):
 @pytest.mark.parametrize("role", ["standby", "primary"])
 def test_a_rewind_of_a_stopped_node_keeps_those_numbers(steady_shard, role):
     shard = steady_shard
-    given = write_without_n3_and_crash(shard, NEXT + " FROM setval('payments_id_seq', 5000000000)")
+    given = write_without_n3_and_crash(shard, *BEYOND_A_LEAP)
     accept_the_loss(shard)
     shutil.rmtree(shard.dir / "n2")
     shard.run("cluster", "start", "n2")
@@ -98,7 +114,7 @@ def test_a_rewind_of_a_stopped_node_keeps_those_numbers(steady_shard, role):
         shard.heard("failover", "--to", "n1")
     shard.await_state("n1", role)
     assert shard.sql(NEXT, node=shard.primary()) > given
-    assert not (shard.dir / "n1/lost-numbers").exists()
+    eventually("it keeps no numbers", lambda: not (shard.dir / "n1/lost-numbers").exists())
 
 
 def test_a_second_loss_leaps_past_the_leap_that_it_gives_up(lone_node):
@@ -124,7 +140,7 @@ def test_sequences_leap_once_past_log_that_a_rollback_cannot_read(lone_node, los
     shard.sql(TABLE)
     shard.run("backup", "create")
     shard.run("restore-point", "good")
-    shard.sql("SELECT setval('payments_id_seq', 5000000000)")  # The leap must begin from here.
+    shard.sql(f"SELECT setval('payments_id_seq', {2**50})")  # The leap must begin from here.
     if lost == "unarchived":
         conninfo = shard.conninfo()
         with repository_away(shard):
@@ -158,7 +174,7 @@ def test_sequences_leap_past_log_that_a_running_rollback_cannot_read(lone_node):
     shard.sql(TABLE)
     shard.run("backup", "create")
     shard.run("restore-point", "good")
-    shard.sql("SELECT setval('payments_id_seq', 5000000000)")
+    shard.sql(f"SELECT setval('payments_id_seq', {2**50})")
     shard.await_archive()
     earlier = set(shard.dir.glob("repo/log/*/*/*"))
     given = shard.sql(DRAW)

@@ -7,13 +7,11 @@ import tomllib
 
 import harness
 from harness import eventually, sql
-from test_lost_numbers import DRAW, NEXT, accept_the_loss
+from test_lost_numbers import BEYOND_A_LEAP, DRAW, NEXT, accept_the_loss
 from test_recovery_with_lost_disks import restart_beside_an_empty_etcd
 from unarchived_writes import TABLE, crash, repository_away, write_without_n3_and_crash
 
 from tests.torture.links import Links
-
-BEYOND_A_LEAP = NEXT + " FROM setval('payments_id_seq', 5000000000)"
 
 
 def go_on_with_n3_and_a_new_n2(shard):
@@ -27,7 +25,7 @@ def go_on_with_n3_and_a_new_n2(shard):
 
 def test_it_wins_an_election_before_it_has_followed_anyone(steady_shard):
     shard = steady_shard
-    given = write_without_n3_and_crash(shard, BEYOND_A_LEAP)
+    given = write_without_n3_and_crash(shard, *BEYOND_A_LEAP)
     go_on_with_n3_and_a_new_n2(shard)
     shard.run("pause")
     crash(shard, "n3")
@@ -40,7 +38,7 @@ def test_it_wins_an_election_before_it_has_followed_anyone(steady_shard):
 
 def test_writes_have_stopped_for_a_rollback(steady_shard, spawn):
     shard = steady_shard
-    given = write_without_n3_and_crash(shard, BEYOND_A_LEAP)
+    given = write_without_n3_and_crash(shard, *BEYOND_A_LEAP)
     go_on_with_n3_and_a_new_n2(shard)
     shard.run("backup", "create")
     shard.run("restore-point", "good")
@@ -94,7 +92,7 @@ def test_it_runs_on_without_etcd_and_hears_of_the_election_late(steady_shard, sp
     shard.await_sync_set("n2")
     conninfo = shard.conninfo("n1")
     with repository_away(shard):
-        given = sql(conninfo, BEYOND_A_LEAP)
+        *_, given = [sql(conninfo, step) for step in BEYOND_A_LEAP]
         links.cut([("n2", "etcd")], loudly=True)
         shard.signal("n2", signal.SIGSTOP)
         shard.kill("n1")

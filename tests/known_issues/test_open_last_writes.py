@@ -4,7 +4,7 @@ import shutil
 
 from harness import eventually, sql
 from known_issues import known_issue, shows_the_bug
-from unarchived_writes import TABLE, crash, repository_away, write_without_n3_and_crash
+from unarchived_writes import TABLE, crash, repository_away
 
 
 @known_issue("after a reboot, a single node leads on an older copy of all its machine's disks")
@@ -27,21 +27,6 @@ def test_a_single_node_notices_that_its_whole_machine_went_back(lone_node, run_d
     eventually("a decision", lambda: lone_node.status()["primary"] or "older copy" in lone_node.reason("n1"))
     with shows_the_bug():
         assert not lone_node.status()["primary"] or lone_node.sql("SELECT id FROM payments") == paid
-
-
-@known_issue("after an accepted loss, a sequence repeats numbers that lay beyond its leap")
-def test_a_sequence_passes_any_number_of_log_that_is_gone(steady_shard):
-    shard = steady_shard
-    draw = "SELECT nextval('payments_id_seq') FROM generate_series(1, 100)"
-    given = write_without_n3_and_crash(shard, draw + ", setval('payments_id_seq', 10000000)")
-    shard.run("cluster", "start", "n3")
-    shard.await_state("n3", "catching_up")
-    shard.run("failover", "--accept-data-loss")
-    for name in ("n1", "n2"):
-        shard.run("node", "remove", name, "--accept-one-copy")
-    again = shard.sql(draw, node=shard.primary())
-    with shows_the_bug():
-        assert not set(given) & set(again)
 
 
 @known_issue("a single node that has moved needs an accepted loss, if etcd has lost its clean stop")

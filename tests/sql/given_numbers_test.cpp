@@ -44,6 +44,25 @@ class GivenNumbersTest : public EngineTest {
   bool misses_some = false;
 };
 
+TEST_F(GivenNumbersTest, OnlyASequenceWhoseColumnsTakeAnyBigintLeapsFar) {
+  given(
+      "CREATE TABLE plain (id bigserial PRIMARY KEY, other bigint GENERATED ALWAYS AS IDENTITY, small "
+      "serial);"
+      "CREATE TABLE wide_child (plain bigint REFERENCES plain);"
+      "CREATE TABLE parent (id bigserial PRIMARY KEY); CREATE TABLE child (parent int REFERENCES parent);"
+      "CREATE TABLE checked (id bigserial CHECK (id < 1000000000));"
+      "CREATE TABLE parted (id bigserial) PARTITION BY RANGE (id);"
+      "CREATE SEQUENCE loose; CREATE SEQUENCE shared; CREATE SEQUENCE shifted;"
+      "CREATE TABLE users (a bigint DEFAULT nextval('shared'), b int DEFAULT nextval('shared'),"
+      "                    c bigint DEFAULT nextval('shifted') * 10000000)");
+  tideline::must(leap_past_lost_numbers(*node.database, 2, true, 0));
+  for (const char* name : {"plain_id_seq", "plain_other_seq"})
+    EXPECT_EQ(run(fmt::format("SELECT nextval('{}')", name)), "1099511627778") << name;
+  for (const char* name :
+       {"plain_small_seq", "parent_id_seq", "checked_id_seq", "parted_id_seq", "loose", "shared", "shifted"})
+    EXPECT_EQ(run(fmt::format("SELECT nextval('{}')", name)), "10000002") << name;
+}
+
 TEST_F(GivenNumbersTest, EachSequenceGoesOnInItsOwnSteps) {
   roll_back(
       "CREATE SEQUENCE up START 3 INCREMENT 10; CREATE SEQUENCE down INCREMENT -1; CREATE SEQUENCE idle;"

@@ -24,14 +24,15 @@ def repository_away(shard):
     (shard.dir / "away").rename(shard.dir / "repo")
 
 
-def write_without_n3_and_crash(shard, statement):
+def write_without_n3_and_crash(shard, *statements):
+    """Gives the answer to the last statement."""
     shard.sql(TABLE)
     shard.await_replay()
     crash(shard, "n3")
     shard.await_sync_set("n2")
     conninfo = shard.conninfo("n1")
     with repository_away(shard):
-        answer = sql(conninfo, statement)
+        *_, answer = [sql(conninfo, statement) for statement in statements]
         crash(shard, "n2", "n1")
     return answer
 

@@ -68,6 +68,8 @@ Instance::Instance(const Config& config, std::unique_ptr<PageCache> cache, Insta
                           .standby_hold_bytes = config.standby_hold_log,
                           .history_window = config.history_window,
                           .admit_write = [this](bool frees_space) { return admit_write(frees_space); },
+                          .archived = [this] { return config_.repo.empty() ? Lsn::max() : archived_.load(); },
+                          .hurry_archive = [this] { archive_is_awaited_ = true; },
                           .background_clean_up = !links_.read_only}) {}
 
 Instance::~Instance() {

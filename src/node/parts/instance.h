@@ -62,6 +62,10 @@ class Instance {
                                  const PrimaryClock& predecessor);
   // After that, and after all else that a new primary does to its data.
   void let_sessions_write() { sessions_may_write_ = true; }
+  // For sequences: see txn::DatabaseOptions.
+  void set_archived(Lsn archived) { archived_ = archived; }
+  // Whether a session has begun to wait for the archive since the last call.
+  [[nodiscard]] bool take_wish_for_archive() { return archive_is_awaited_.exchange(false); }
   [[nodiscard]] bool promoted() const { return sender_.load() != nullptr; }
   // From any thread: fails every wait, now and later.
   void interrupt();
@@ -87,6 +91,8 @@ class Instance {
   std::atomic<LogSender*> sender_ = nullptr;
   std::atomic<bool> refuses_writes_ = false;
   std::atomic<bool> sessions_may_write_ = false;
+  std::atomic<Lsn> archived_{};
+  std::atomic<bool> archive_is_awaited_ = false;
   Histogram commit_times_;
   mutable Mutex mutex_;
   std::vector<PageId> noted_damage_;  // Guarded by mutex_.

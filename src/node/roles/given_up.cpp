@@ -24,6 +24,12 @@ Result<History> history_after_rollback(repo::Repository& repository, Timeline ne
 }
 
 Result<> GivenUp::require_all_read() const {
+  if (!unread && numbers.misses_some()) {
+    return fail(ErrorCode::kConflict,
+                "past the target, a sequence was created, altered or restarted under 0.4.0 or earlier, whose "
+                "log does not say which; or in a transaction whose start the archive lacks. It may give its "
+                "later numbers again. Nothing was changed; choose a later target, or add --accept-data-loss");
+  }
   if (!unread) return {};
   return fail(ErrorCode::kCorrupt,
               "the log past the target cannot all be read, so sequences may give its numbers "
@@ -33,7 +39,7 @@ Result<> GivenUp::require_all_read() const {
 }
 
 void GivenUp::count_leaps(const ShardRecord& record, const ArchivedLog& archive) {
-  if (!unread && require_all_archived(record, archive)) return;
+  if (require_all_read() && require_all_archived(record, archive)) return;
   const bool misses_a_loss = record.last_loss() > archive.history.newest().number;
   leaps = 1 + (misses_a_loss ? count_lost_leaps(archive.history, record.timeline) : 0);
 }

@@ -114,8 +114,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   interrupt.emplace(turn_.stop, [&instance] { instance.interrupt(); });
   instance.database().set_standby_horizon(Lsn());
   Result<> promoted = instance.promote(*sender_, *links_.records.known(), standing_.primary_clock());
-  if (promoted)
-    promoted = leave_lost_numbers_behind(storage_, instance.database(), victory_.claim, turn_.stop);
+  if (promoted) promoted = leave_lost_numbers_behind(storage_, instance.database(), victory_.claim);
   interrupt.reset();
   // A damaged node must not campaign again.
   if (!promoted && !mending_.mend_before_retry(instance.cache(), turn_.stop)) TRY(service_.check_instance());
@@ -148,6 +147,9 @@ Result<> Leader::run(const std::string& why, Order* order) {
   }
   service_.leader.offer(*this);
 
+  const Task forgetting = start_task("lost-numbers", [this](const std::stop_token& stop) {
+    forget_lost_numbers_once_saved(storage_, stop);
+  });
   const Task watch = start_task("successor-watch", std::bind_front(&Leader::watch_for_successor, this));
   const Result<> outcome = tend(reason, order);
   ended_because_ = outcome.error().message;
@@ -351,6 +353,8 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
     }
 
     instance.database().set_standby_horizon(standby_horizon(standbys));
+    instance.set_archived(leading_archive().archived);
+    if (instance.take_wish_for_archive()) (void)drain_archive(now(), turn_.stop);
     hold_log_for_members(standbys);
     steer(standbys);
 

@@ -108,8 +108,7 @@ Result<> pass_lost_numbers(Service& service, ByteView numbers, const std::stop_t
   return fail(ErrorCode::kTimeout, "no standby has saved the move of sequences yet");
 }
 
-Result<> leave_lost_numbers_behind(Storage& storage, txn::Database& database, const ShardRecord& claim,
-                                   const std::stop_token& stop) {
+Result<> leave_lost_numbers_behind(Storage& storage, txn::Database& database, const ShardRecord& claim) {
   const Log& log = storage.log();
   const std::uint64_t loss = claim.last_loss() > claim.last_rollback() ? claim.last_loss() : 0;
   // `recover-etcd` records the timeline of the best log that is left, so any before the loss may have served.
@@ -123,12 +122,13 @@ Result<> leave_lost_numbers_behind(Storage& storage, txn::Database& database, co
   const Path path = storage.control().data_dir() / data_folder::kLostNumbers;
   const Result<Bytes> kept = read_kept(path);
   if (!kept) warn_of_repeats(kept.error());
-  if (!kept || kept->empty()) return {};
-  TRY(pass_each(database, *kept));
-  // There may be no standby to wait for yet.
-  if (!log.flushed().wait(log.end(), kNever, stop)) return fail(ErrorCode::kStopped, "the turn ended");
-  forget(path);
-  return {};
+  return kept ? pass_each(database, *kept) : Result<>();
+}
+
+void forget_lost_numbers_once_saved(Storage& storage, const std::stop_token& stop) {
+  const Path path = storage.control().data_dir() / data_folder::kLostNumbers;
+  Log& log = storage.log();
+  if (!read_kept(path).value_or(Bytes()).empty() && log.saved().wait(log.end(), kNever, stop)) forget(path);
 }
 
 }  // namespace tideline

@@ -21,6 +21,9 @@ namespace tideline {
 // For a new primary, before a client is in. Sequences leap if `claim` has a loss that they have yet to leap
 // for, and pass the numbers that this node itself still keeps.
 [[nodiscard]] Result<> leave_lost_numbers_behind(Storage& storage, txn::Database& database,
-                                                 const ShardRecord& claim, const std::stop_token& stop);
+                                                 const ShardRecord& claim);
+
+// After that. Until a standby has the move, a failover can undo it, and this node must hand them over again.
+void forget_lost_numbers_once_saved(Storage& storage, const std::stop_token& stop);
 
 }  // namespace tideline

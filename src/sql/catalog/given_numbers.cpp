@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/leaps.h"
 #include "sql/catalog/namespaces.h"
 #include "sql/catalog/store.h"
 #include "sql/error.h"
@@ -17,9 +18,7 @@ enum class NamedBy : std::uint8_t { kSequence = 1, kColumn = 2 };
 using Span = GivenNumbers::Span;
 
 constexpr TreeId kLastLeapSequence = txn::catalog_tree(6);  // Holds the loss that sequences last leapt for.
-constexpr std::int64_t kLeapSteps = 10'000'000;             // Four minutes at 40,000 a second.
 constexpr std::int64_t kLeapStepsOfIds = 100'000;
-constexpr std::int64_t kLeapsThatFit = 100;  // In what a sequence has left.
 
 constexpr Span kNoNumbers{.lowest = INT64_MAX, .highest = INT64_MIN};
 
@@ -69,15 +68,6 @@ std::optional<std::int64_t> step_to_pass(const Span& span, txn::SequenceState st
   const __int128_t beyond = (__int128_t{goal} - state.last) % rules.increment;
   const __int128_t step = beyond == 0 ? goal : goal - beyond + rules.increment;
   return step >= rules.min && step <= rules.max ? static_cast<std::int64_t>(step) : goal;
-}
-
-std::optional<std::int64_t> leap_from(txn::SequenceState state, const txn::SequenceRules& rules,
-                                      std::int64_t most_steps) {
-  const __int128_t left =
-      (__int128_t{rules.increment > 0 ? rules.max : rules.min} - state.last) / rules.increment;
-  const __int128_t steps = std::min<__int128_t>(most_steps, left / kLeapsThatFit);
-  if (rules.cycle || steps <= 0) return std::nullopt;
-  return static_cast<std::int64_t>(state.last + steps * rules.increment);
 }
 
 template <class Choose>
@@ -261,14 +251,12 @@ Result<> leap_past_lost_numbers(txn::Database& database, std::uint64_t loss, boo
   for (std::uint64_t leap = 0; leap < leaps; ++leap) {
     const CatalogPtr catalog = newest_catalog(database);
     for (const auto& [oid, sequence] : catalog->sequences) {
-      move_on(database, *catalog, *sequence, [&rules = sequence->rules](txn::SequenceState state) {
-        return leap_from(state, rules, kLeapSteps);
-      });
+      move_on(database, *catalog, *sequence,
+              [&](txn::SequenceState state) { return leap_of(*catalog, *sequence, state.last); });
     }
     // The lost log may return, and names sequences by their ids.
     TRY(txn::move_sequence(database, kOidSequence, [](std::optional<txn::SequenceState> state) {
-      return leap_from(state.value_or(txn::SequenceState{kFirstUserOid}), {.max = INT32_MAX},
-                       kLeapStepsOfIds);
+      return leap_by(kLeapStepsOfIds, state ? state->last : kFirstUserOid, {.max = INT32_MAX});
     }));
   }
   return txn::move_sequence(database, kLastLeapSequence,

@@ -62,8 +62,8 @@ class GivenNumbers {
 };
 
 // On every start as primary, before a client is in. `loss` is the number of the newest timeline that gave up
-// log which nobody could read, or zero. Sequences leap once for each, by more than such log is likely to have
-// given. In a database that has no note of this yet, they do so only if the loss `is_new`.
+// log which nobody could read, or zero. Sequences leap once for each: see leaps.h.
+// In a database that has no note of this yet, they do so only if the loss `is_new`.
 // They first repeat the `lost_leaps`, which that log may hold.
 [[nodiscard]] Result<> leap_past_lost_numbers(txn::Database& database, std::uint64_t loss, bool is_new,
                                               std::uint64_t lost_leaps);

@@ -1,3 +1,4 @@
+#include "txn/sequences.h"
 #include "sql/catalog/given_numbers.h"
 #include "sql/ddl/schema_change.h"
 
@@ -191,6 +192,7 @@ void apply_sequence_options(SchemaChange& change, Sequence& sequence, NodeList o
       throw invalid("RESTART value ({}) must lie between MINVALUE and MAXVALUE", state.last);
     }
     renew_sequence(change, sequence, state);
+    txn::withhold_until_archived(change.runtime.services.database, sequence.tree);
   }
   set_owning_column(change, sequence, options);
   change.save(sequence);

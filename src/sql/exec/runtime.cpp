@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
 #include "sql/catalog/given_numbers.h"
+#include "sql/catalog/leaps.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/view.h"
 #include "sql/exec/execution.h"
@@ -14,6 +16,26 @@
 
 namespace tideline::sql {
 namespace {
+
+constexpr Duration kArchiveLookGap = 5ms;
+constexpr Duration kUsualWaitForArchive = 10s;
+
+// Before a number leaves that lies beyond the sequence's leap: see catalog/leaps.h.
+void await_archive(Runtime& runtime, const Sequence& sequence, Lsn position) {
+  if (position == Lsn()) return;
+  txn::Database& database = runtime.services.database;
+  bool has_hurried = false;
+  for (Instant warn_at = now() + kUsualWaitForArchive; database.options().archived() < position;) {
+    // Only saved log is archived.
+    if (database.cache().log().saved().get() >= position && !std::exchange(has_hurried, true))
+      database.options().hurry_archive();
+    runtime.sleep(kArchiveLookGap);
+    if (now() < warn_at) continue;
+    warn_at = kNever;
+    report_warning("sequences.waiting", "sequence {} gives no more numbers until its log is archived",
+                   sequence.name);
+  }
+}
 
 bool inherits_same_defaults(const Table& table, const Catalog& one, const Catalog& other) {
   return std::ranges::all_of(table.columns, [&](const Column& column) {
@@ -418,8 +440,10 @@ std::int64_t Runtime::next_identity(Oid sequence) { return draw(sequence, std::n
 std::int64_t Runtime::draw(Oid oid, std::optional<Privileges> any_of) {
   require_writable("nextval()");
   const Sequence& sequence = open_sequence(oid, any_of);
-  const auto value = must(
-      transaction.next_value(sequence.tree, sequence.rules, range_payload(*latest_view_.catalog, sequence)));
+  txn::LeapGuard guard = guard_of(*latest_view_.catalog, sequence);
+  const auto value = must(transaction.next_value(sequence.tree, sequence.rules,
+                                                 range_payload(*latest_view_.catalog, sequence), &guard));
+  await_archive(*this, sequence, guard.must_archive);
   if (value && transaction.changed_catalog()) drawn_numbers.note(latest_view_.catalog, oid, *value);
   if (!value) {
     const bool rising = sequence.rules.increment > 0;
@@ -457,8 +481,10 @@ void Runtime::set_value(Oid oid, std::int64_t value, bool called) {
                    "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value, sequence.name,
                    sequence.rules.min, sequence.rules.max);
   }
+  txn::LeapGuard guard = guard_of(*latest_view_.catalog, sequence);
   must(transaction.set_sequence(sequence.tree, {value, called},
-                                range_payload(*latest_view_.catalog, sequence)));
+                                range_payload(*latest_view_.catalog, sequence), &guard));
+  await_archive(*this, sequence, guard.must_archive);
   if (called && transaction.changed_catalog()) drawn_numbers.note(latest_view_.catalog, oid, value);
   if (called) sequence_values_[oid] = value;
 }

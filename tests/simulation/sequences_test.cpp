@@ -1,0 +1,112 @@
+// Scripted scenarios in which the log is lost that gave a sequence's numbers.
+#include "simulation/play_script.h"
+
+namespace tideline::simulation {
+namespace {
+
+constexpr Duration kShortWait = 5s;
+
+std::int64_t number_in(const Client::Rows& rows) { return std::stoll(rows.at(0).at(0)); }
+
+// From here on, only n1 and n2 have what is written.
+void leave_n3_and_the_archive_behind(Script& script) {
+  script.await_archive();
+  script.await_health();
+  Script::power_off(script.node("n3"));
+  script.await("n2 alone saves", [&] { return script.shard.record().sync_set == Names{"n2"}; });
+  script.set_repository_away(true);
+}
+
+// n1 keeps its disk, and stays off.
+void go_on_with_n3_and_a_new_n2(Script& script) {
+  Script::power_off(script.node("n1"));
+  Script::put_back(script.node("n2"), {});
+  script.set_repository_away(false);
+  script.start(script.node("n3"));
+  const auto accept_loss = [](Node& node) { return node.failover(Losses{.members = {"n1", "n2"}}, {}); };
+  script.await("the loss is accepted",
+               [&] { return script.command("failover", script.node("n3"), accept_loss).has_value(); });
+  script.start(script.node("n2"));
+  script.await_health();
+}
+
+void require_next_past(Script& script, std::int64_t given) {
+  if (const std::int64_t next = number_in(script.sql("SELECT nextval('s')")); next <= given)
+    broken("sequence value reused", "it gives {}, and gave {} before", next, given);
+}
+
+// It repeats `draw` until that waits, and then loses all of that log.
+void draw_until_it_waits(const char* draw, const char* change = "SELECT 1") {
+  SCOPED_TRACE(draw);
+  play_script({}, [=](Script& script) {
+    script.sql("CREATE SEQUENCE s MAXVALUE 999999");
+    std::int64_t given = number_in(script.sql("SELECT nextval('s')"));
+    leave_n3_and_the_archive_behind(script);
+    script.sql(change);
+    for (int times = 0; times < 30; ++times) {
+      const Result<Client::Rows> rows = Script::try_sql(script.node("n1"), draw, kShortWait);
+      if (!rows) break;
+      given = number_in(*rows);
+    }
+    go_on_with_n3_and_a_new_n2(script);
+    require_next_past(script, given);
+  });
+}
+
+TEST(Sequences, GiveNoNumberBeyondTheirLeapBeforeItIsArchived) {
+  draw_until_it_waits("SELECT max(nextval('s')) FROM generate_series(1, 900)");
+  draw_until_it_waits("SELECT setval('s', nextval('s') + 900)");
+  draw_until_it_waits("SELECT nextval('s')", "ALTER SEQUENCE s RESTART WITH 500000");
+}
+
+TEST(Sequences, GoAsFarAsTheirLeapWithoutTheArchiveAndOnOnceItIsBack) {
+  play_script({}, [](Script& script) {
+    script.sql("CREATE SEQUENCE s MAXVALUE 999999; CREATE TABLE payments (id bigserial)");
+    script.await_archive();
+    script.set_repository_away(true);
+    script.sql("SELECT count(nextval('s')) FROM generate_series(1, 10000)");
+    script.sql("SELECT setval('payments_id_seq', 1000000000000); INSERT INTO payments DEFAULT VALUES");
+    if (Script::try_sql(script.node("n1"), "SELECT nextval('s')", kShortWait))
+      broken("wrong outcome", "a number beyond the leap did not wait");
+    script.set_repository_away(false);
+    script.sql("SELECT count(nextval('s')) FROM generate_series(1, 30000)");
+  });
+}
+
+TEST(Sequences, PassTheNumbersOfLostLogThoughAFailoverUndoesTheMove) {
+  play_script({}, [](Script& script) {
+    Host& returning = script.node("n1");
+    const auto set_paused = [&](bool paused) {
+      const auto set = [paused](Node& node) { return node.set_paused(paused); };
+      must("pausing", script.command("pause", script.node("n2"), set));
+    };
+    script.sql("CREATE SEQUENCE s");
+    leave_n3_and_the_archive_behind(script);
+    script.sql("DROP SEQUENCE s; CREATE SEQUENCE s START 5000000000");
+    const std::int64_t given = number_in(script.sql("SELECT nextval('s')"));
+    go_on_with_n3_and_a_new_n2(script);
+
+    // It wins before it has followed anyone, and fails while the move is on its disk alone.
+    set_paused(true);
+    Script::power_off(script.node("n3"));
+    script.faults.set_trap("promotion.before_bootstrap", [&](Host&) { script.isolate(returning, 10s); });
+    script.faults.set_trap("promotion.writable", [&](Host&) {
+      pass(2s);
+      Script::power_off(returning);
+    });
+    script.start(returning);
+    script.await("n1 has read its log", [&] { return returning.status->reason.contains("paused"); });
+    returning.launch([](Node& node) { (void)node.failover(std::nullopt, {}); });
+    script.await("n1 has failed", [&] { return !returning.up(); });
+    script.start(script.node("n3"));
+    set_paused(false);
+    script.await_health();
+
+    script.start(returning);
+    script.await_health();
+    require_next_past(script, given);
+  });
+}
+
+}  // namespace
+}  // namespace tideline::simulation
