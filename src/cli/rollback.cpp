@@ -165,7 +165,7 @@ Result<> roll_back_stopped(const RollbackFlags& flags) {
   if (!flags.accept_data_loss) TRY(all_archived);
   const History kept =
       TRY(history_after_rollback(*repository, std::max(before.claimed, control->state().promised),
-                                 control->state().history, target, flags.accept_data_loss, {}));
+                                 control->state().history, target, flags.accept_data_loss, before.level, {}));
   const Timeline timeline = kept.newest();
   ProgressLine progress;
   GivenUpReader reader(repository, kept,
@@ -181,8 +181,8 @@ Result<> roll_back_stopped(const RollbackFlags& flags) {
   TRY(leave_given_numbers(config.data_dir, timeline, given_up));
   TRY(fault_point("rollback.before_record"));
   ShardRecord record =
-      TRY(with_rollback(before, flags.node, timeline, flags.losses.members, all_archived.has_value()));
-  record.restored_timeline = timeline.number;
+      TRY(with_rollback(before, flags.node, given_up.as_break(Break::Kind::kRestore, before, kept),
+                        flags.losses.members, all_archived.has_value()));
   record = TRY(link.store().swap(record));
   TRY(fault_point("rollback.after_record"));
   // Not before: if the folder then joined the shard for a resync, this timeline would pass for its newest.

@@ -27,19 +27,37 @@ std::uint64_t skippable_bytes(const RepairFacts& facts) {
   return std::min(primary.saved, primary.needed_by_others).bytes_since(fork_of(facts));
 }
 
+bool has(const History& history, Timeline timeline) {
+  return std::ranges::count(history.entries(), timeline, &History::Entry::timeline) > 0;
+}
+
+// Whether the node has followed no primary of this shard since that break. Only timelines that the primary
+// has too count, since a recovery that lacks witnesses gives their numbers to others.
+bool predates(const RepairFacts& facts, const Break& event) {
+  return event.timeline.number != 0 &&
+         std::ranges::none_of(facts.state.history.entries(), [&](const History::Entry& entry) {
+           return entry.timeline.number >= event.timeline.number &&
+                  has(facts.primary.history, entry.timeline);
+         });
+}
+
+// Whether saved log may have been given up since an unfinished rewind copied its pages.
+bool rewound_before_cut(const RepairFacts& facts) {
+  const Timeline source = facts.state.promised;
+  const Break cut = facts.breaks.last_cut();
+  return source.number < cut.timeline.number || (!has(facts.primary.history, source) && predates(facts, cut));
+}
+
 // A restore leaves free pages blank, and the old history's log and page versions know nothing of that.
 bool holds_undone_rollback(const RepairFacts& facts) {
-  const auto was_restored = [&](const History& history) {
-    return std::ranges::any_of(history.entries(), [&](const History::Entry& entry) {
-      return entry.timeline.number == facts.restored_timeline;
-    });
+  const auto was_restored = [restore = facts.breaks.last_restore()](const History& history) {
+    return std::ranges::any_of(history.entries(),
+                               [&](const History::Entry& entry) { return restore.began(entry.timeline); });
   };
   return was_restored(facts.state.history) && !was_restored(facts.primary.history);
 }
 
-bool predates_rollback(const RepairFacts& facts) {
-  return facts.state.history.newest().number < facts.rollback_timeline;
-}
+bool predates_rollback(const RepairFacts& facts) { return predates(facts, facts.breaks.last_rollback()); }
 
 bool needs_resync(const RepairFacts& facts) {
   const ControlState& state = facts.state;
@@ -53,14 +71,12 @@ bool needs_resync(const RepairFacts& facts) {
   const Lsn fork = state.history.fork_from(primary.history);
   // Page versions stand in for the log, except for copies that replay has yet to confirm or mend.
   if (predates_rollback(facts)) {
-    if (state.condition == Condition::kRewinding) return state.promised.number < facts.lossy_timeline;
+    if (state.condition == Condition::kRewinding) return rewound_before_cut(facts);
     return *facts.log_end == Lsn() || state.consistency_point > std::max(fork, *facts.log_end);
   }
-  const bool copied_lost_pages = state.condition == Condition::kRewinding
-                                     ? state.promised.number < facts.lossy_timeline
-                                     : state.consistency_point > fork;
-  return copied_lost_pages ||
-         (state.log_start > fork && state.history.newest().number < facts.lossy_timeline);
+  const bool copied_lost_pages =
+      state.condition == Condition::kRewinding ? rewound_before_cut(facts) : state.consistency_point > fork;
+  return copied_lost_pages || (state.log_start > fork && predates(facts, facts.breaks.last_cut()));
 }
 
 // Should the node lead next, it must be able to fill the archive, and to serve the other members. One that
@@ -77,7 +93,7 @@ bool mark_holds(const RepairFacts& facts) {
   const std::optional<ResyncMark>& mark = facts.state.resync_mark;
   const Condition condition = facts.state.condition;
   return mark && (condition == Condition::kResyncing || condition == Condition::kSound) &&
-         mark->timeline.number >= facts.restored_timeline &&
+         mark->timeline.number >= facts.breaks.last_restore().timeline.number &&
          facts.primary.history.timeline_until(mark->newest) == mark->timeline;
 }
 
@@ -87,8 +103,7 @@ bool resumes_rewind(const RepairFacts& facts) {
   return state.condition == Condition::kResyncing &&
          unfinished_work(state) == UnfinishedWork::kRewindBesideLog && facts.log_end &&
          facts.resync == ResyncCause::kNone && fork_of(facts) >= state.rewind_from &&
-         state.history.newest().number >=
-             std::max({facts.lossy_timeline, facts.restored_timeline, facts.rollback_timeline});
+         !predates(facts, facts.breaks.last_cut()) && !predates_rollback(facts);
 }
 
 RepairPlan plan_at_once(const RepairFacts& facts) {
@@ -96,7 +111,7 @@ RepairPlan plan_at_once(const RepairFacts& facts) {
   const Lsn end = facts.log_end.value_or(Lsn());
   const Lsn fork = fork_of(facts);
   RepairPlan plan{.fork = fork, .cuts = end > fork};
-  plan.predates_restore = facts.state.history.newest().number < facts.restored_timeline;
+  plan.predates_restore = predates(facts, facts.breaks.last_restore());
   if (resumes_rewind(facts)) {
     plan.pages = PagesToCopy::kDiverged;
     plan.log_first = plan.resumes = true;

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "log/breaks.h"
 #include "log/control.h"
 #include "repair/absence.h"
 
@@ -33,9 +34,7 @@ struct RepairFacts {
   ControlState state;
   std::optional<Lsn> log_end;  // Empty when the log cannot be opened.
   PrimaryFacts primary;
-  std::uint64_t lossy_timeline = 0;  // These three are the shard record's.
-  std::uint64_t restored_timeline = 0;
-  std::uint64_t rollback_timeline = 0;
+  Breaks breaks;  // The shard record's.
   ResyncCause resync = ResyncCause::kNone;
   std::uint64_t cache_bytes = 0;
   std::uint64_t redo_distance = 0;

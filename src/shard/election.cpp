@@ -19,7 +19,7 @@ constexpr std::uint64_t kFetchStepBytes = 4 * kMiB;
 // owes, and so has every node if no log reaches to where the primary stopped.
 bool kept_its_log(const ShardRecord& record, const NodeReport& report, Reports reports) {
   if (record.timeline == Timeline{}) return true;  // Nothing is saved yet.
-  const bool loss_accepted = record.lossy_timeline > record.timeline.number;
+  const bool loss_accepted = record.cut_is_pending();
   const Lsn owed = loss_accepted ? Lsn() : std::max(report.owed, record.stopped_at.value_or(Lsn()));
   return tip_of(record, report).timeline >= record.timeline &&
          owed <= tip_of(record, best_log(record, reports, {})).end;
@@ -153,7 +153,7 @@ bool can_adopt(const NodeReport& node, const History& history) {
 }
 
 bool predates_rollback(const ShardRecord& record, const NodeReport& node) {
-  return node.history.newest().number < record.last_rollback();
+  return record.breaks.last_rollback().is_missed_by(node.history);
 }
 
 Timeline last_written(const NodeReport& report) {
@@ -167,7 +167,7 @@ Timeline last_written(const NodeReport& report) {
 
 bool has_forgotten_timeline(const NodeReport& report, const History& history, const ShardRecord& record) {
   const Timeline written = last_written(report);
-  return report.sound && written.number > record.lossy_timeline &&
+  return report.sound && written.number > record.last_cut() &&
          std::ranges::count(history.entries(), written, &History::Entry::timeline) == 0;
 }
 
@@ -297,10 +297,9 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
   }
   if (const Names needed = still_needed(record, reports, lost);
       !needed.empty() && mandate != Mandate::kAcceptDataLoss && !may_abandon_timeline(record, reports)) {
-    if (record.last_rollback() != 0 && record.last_rollback() == record.timeline.number &&
-        record.sync_set.empty()) {
+    if (record.breaks.last_rollback().began(record.timeline) && record.sync_set.empty()) {
       return wait_because(fmt::format("the shard was rolled back; waiting for {} to {}", record.primary,
-                                      record.restored_timeline == record.timeline.number
+                                      record.breaks.last_restore().began(record.timeline)
                                           ? "start on the folder that was restored for that"
                                           : "put its pages back"));
     }

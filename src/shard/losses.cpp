@@ -67,7 +67,7 @@ Result<> require_kept_logs(const ShardRecord& known, Reports reports, const Name
 }
 
 Result<> require_one_history(const ShardRecord& known, Reports reports, const NodeReport& best) {
-  if (known.lossy_timeline > known.timeline.number) return {};
+  if (known.cut_is_pending()) return {};
   // Only a primary goes past what is saved. A node on an earlier timeline may have been one.
   const auto witness = std::ranges::find_if(reports, [&](const NodeReport& node) {
     const Lsn saved = std::min(std::max(node.replayed, node.owed), node.end);
@@ -86,11 +86,11 @@ Result<> require_no_sole_holder(const ShardRecord& known, Reports reports, const
     return fail(ErrorCode::kConflict, "{}. Nothing was changed; bring back {}, or add --accept-data-loss",
                 why, fmt::join(unheard_members(known, reports), " and "));
   };
-  const auto reaches = [&](std::uint64_t timeline) {
-    return std::ranges::any_of(
-        reports, [&](const NodeReport& node) { return node.history.newest().number >= timeline; });
+  const Timeline last = archived.newest().number > known.timeline.number ? archived.newest() : known.timeline;
+  const auto reaches_last = [&](const NodeReport& node) {
+    return node.history.newest() == last || node.history.newest().number > last.number;
   };
-  if (!reaches(std::max(archived.newest().number, known.timeline.number)))
+  if (std::ranges::none_of(reports, reaches_last))
     return refuse(
         "none of these nodes has the shard's last timeline, so a failover or a rollback would be undone");
   const auto is_absent = [](const Seat& seat) { return seat.incarnation == kAbsent; };

@@ -25,9 +25,7 @@ bool is_three_in_two_zones(ShardRecord record) {
 
 // Nobody relies on notices of a record without a sync set. After an accepted loss, the witnesses may be what
 // was lost.
-bool is_exempt(const ShardRecord& record) {
-  return record.sync_set.empty() || record.lossy_timeline > record.timeline.number;
-}
+bool is_exempt(const ShardRecord& record) { return record.sync_set.empty() || record.cut_is_pending(); }
 
 }  // namespace
 
@@ -84,8 +82,7 @@ bool needs_notice(const ShardRecord& record, const ShardRecord& next) {
 
 bool may_leave_voters_behind(const ShardRecord& record, const ShardRecord& next) {
   const bool witnesses_given_up =
-      record.lossy_timeline > record.timeline.number ||
-      (record.lossy_timeline == record.timeline.number && record.sync_set.empty());
+      record.cut_is_pending() || (record.last_cut() == record.timeline.number && record.sync_set.empty());
   if (witnesses_given_up || record.growing || record.members.size() <= 2) return false;
   return next.members.size() > record.members.size() || next.members.size() <= 2;
 }

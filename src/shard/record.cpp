@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/checksum.h"
+#include "shard/stored_breaks.h"
 
 namespace tideline {
 namespace {
@@ -16,15 +17,8 @@ constexpr int kLeveledRecordVersion = 3;
 constexpr int kUpdateTries = 20;
 constexpr int kNoteTries = 3;
 
-// Ids use all 64 bits, which other readers of JSON would round, so they are written as text.
-Json to_json(Timeline timeline) { return {{"number", timeline.number}, {"id", std::to_string(timeline.id)}}; }
-
 Json to_json(const LogTip& tip) {
   return {{"timeline", to_json(tip.timeline)}, {"end", std::to_string(tip.end.offset())}};
-}
-
-Timeline timeline_of(const Json& json) {
-  return {json.at("number").get<std::uint64_t>(), std::stoull(json.at("id").get<std::string>())};
 }
 
 Result<Member> member_of(const Json& json) {
@@ -81,11 +75,7 @@ Result<ShardRecord> record_of(const Json& sealed) {
     return fail(ErrorCode::kCorrupt, "the shard record has the wrong version; it must not be edited by hand");
   record.paused = json.at("paused");
   record.barred = json.value("barred", Names());
-  record.lossy_timeline = json.at("lossy_timeline");
-  record.rollback_timeline = json.value("rollback_timeline", std::uint64_t{0});
-  record.restored_timeline = json.value("restored_timeline", std::uint64_t{0});
-  record.abandoning_timeline = json.value("abandoning_timeline", std::uint64_t{0});
-  record.loss_before_abandoning = json.value("loss_before_abandoning", std::uint64_t{0});
+  record.breaks = json.contains("breaks") ? breaks_of(json.at("breaks")) : breaks_of_0_6(json);
   record.lost_repository = json.value("lost_repository", false);
   record.lost_second_repository = json.value("lost_second_repository", false);
   record.awaits_archive = json.value("awaits_archive", false);
@@ -209,37 +199,34 @@ Bytes ShardRecord::encode() const {
   Json ids = Json::object();
   for (const auto& [node, incarnation] : incarnations)
     ids[node] = std::to_string(std::to_underlying(incarnation));
-  const Json json = {{"name", name},
-                     {"id", id},
-                     {"members", listed},
-                     {"claimed", to_json(claimed)},
-                     {"claimant", claimant},
-                     {"timeline", to_json(timeline)},
-                     {"primary", primary},
-                     {"sync_set", sync_set},
-                     {"incarnations", ids},
-                     {"confirmed", confirmed},
-                     {"departed", departed},
-                     {"departed_lost", departed_lost},
-                     {"all_give_notice", uses_notices},
-                     {"growing", growing},
-                     {"marked", marked},
-                     {"closed_at", closed_at ? to_json(*closed_at) : Json()},
-                     {"upgraded", true},  // Without it 0.6.0 holds features back for 0.4.0.
-                     {"level", level},
-                     {"paused", paused},
-                     {"barred", barred},
-                     {"lossy_timeline", lossy_timeline},
-                     {"rollback_timeline", rollback_timeline},
-                     {"restored_timeline", restored_timeline},
-                     {"abandoning_timeline", abandoning_timeline},
-                     {"loss_before_abandoning", loss_before_abandoning},
-                     {"awaits_archive", awaits_archive},
-                     {"lost_repository", lost_repository},
-                     {"lost_second_repository", lost_second_repository},
-                     {"stopped_at", stopped_at ? std::to_string(stopped_at->offset()) : ""},
-                     {"clock_at_stop", clock_at_stop.time_since_epoch().count()},
-                     {"generation", generation}};
+  Json json = {{"name", name},
+               {"id", id},
+               {"members", listed},
+               {"claimed", to_json(claimed)},
+               {"claimant", claimant},
+               {"timeline", to_json(timeline)},
+               {"primary", primary},
+               {"sync_set", sync_set},
+               {"incarnations", ids},
+               {"confirmed", confirmed},
+               {"departed", departed},
+               {"departed_lost", departed_lost},
+               {"all_give_notice", uses_notices},
+               {"growing", growing},
+               {"marked", marked},
+               {"closed_at", closed_at ? to_json(*closed_at) : Json()},
+               {"upgraded", true},  // Without it 0.6.0 holds features back for 0.4.0.
+               {"level", level},
+               {"paused", paused},
+               {"barred", barred},
+               {"breaks", to_json(breaks)},
+               {"awaits_archive", awaits_archive},
+               {"lost_repository", lost_repository},
+               {"lost_second_repository", lost_second_repository},
+               {"stopped_at", stopped_at ? std::to_string(stopped_at->offset()) : ""},
+               {"clock_at_stop", clock_at_stop.time_since_epoch().count()},
+               {"generation", generation}};
+  if (level == FeatureLevel::kRelease6) json.update(numbers_for_0_6(breaks));
   return text_of({{"version", version_of(*this)}, {"crc32c", crc32c(text_of(json))}, {"record", json}});
 }
 

@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "log/history.h"
+#include "log/breaks.h"
 #include "log/incarnation.h"
 #include "shard/continuity.h"
 #include "shard/etcd.h"
@@ -87,14 +87,7 @@ struct ShardRecord {
 
   bool paused = false;  // No automatic failover.
   Names barred;         // These neither lead nor join the sync set.
-  // The number of the newest timeline that was claimed with an operator's acceptance of data loss.
-  std::uint64_t lossy_timeline = 0;
-  std::uint64_t rollback_timeline = 0;  // The same for the newest that a rollback began,
-  std::uint64_t restored_timeline =
-      0;  // and for the newest whose pages all must copy, as from a restored folder.
-  // The newest that counts as lossy only since it abandoned a timeline that had let no client in.
-  std::uint64_t abandoning_timeline = 0;
-  std::uint64_t loss_before_abandoning = 0;  // last_loss() until then.
+  Breaks breaks;
   // These four hold until the next timeline is recorded.
   bool awaits_archive = false;   // The archive has saved log that no member has, which the winner must fetch.
   bool lost_repository = false;  // It need not read one that `recover-etcd` was told is lost.
@@ -116,13 +109,14 @@ struct ShardRecord {
   [[nodiscard]] bool is_barred(std::string_view node) const;
   [[nodiscard]] Seat seat(const std::string& node) const;
   [[nodiscard]] Seats sync_seats() const;
-  // The newest timeline that may have given up commits of clients.
-  [[nodiscard]] std::uint64_t last_loss() const {
-    return lossy_timeline == abandoning_timeline ? loss_before_abandoning : lossy_timeline;
-  }
   [[nodiscard]] bool electing() const { return claimed != timeline; }
-  // A record that 0.4.0 wrote has only the second.
-  [[nodiscard]] std::uint64_t last_rollback() const { return std::max(rollback_timeline, restored_timeline); }
+  // The timelines' numbers of those in Breaks, or zero.
+  [[nodiscard]] std::uint64_t last_cut() const { return breaks.last_cut().timeline.number; }
+  [[nodiscard]] std::uint64_t last_loss() const { return breaks.last_loss().timeline.number; }
+  [[nodiscard]] std::uint64_t last_rollback() const { return breaks.last_rollback().timeline.number; }
+  [[nodiscard]] std::uint64_t last_restore() const { return breaks.last_restore().timeline.number; }
+  // A claim has given up saved log, and no timeline was recorded since.
+  [[nodiscard]] bool cut_is_pending() const { return last_cut() > timeline.number; }
 
   // For a change of who may save writes, by one who knows this record to be current. Any other swap stays in
   // its epoch, so it cannot make an old record pass for a later one.

@@ -5,18 +5,18 @@
 namespace tideline {
 namespace {
 
-Lsn start_of(const History& history, std::uint64_t timeline_number) {
+Lsn start_of(const History& history, const Break& rollback) {
   for (const auto& [timeline, start] : history.entries()) {
-    if (timeline.number == timeline_number) return start;
+    if (rollback.began(timeline)) return start;
   }
   return {};
 }
 
 }  // namespace
 
-Result<ShardRecord> with_rollback(ShardRecord record, const std::string& leader, Timeline timeline,
+Result<ShardRecord> with_rollback(ShardRecord record, const std::string& leader, const Break& rollback,
                                   const Names& lost, bool all_archived) {
-  record.claimed = record.timeline = timeline;
+  record.claimed = record.timeline = rollback.timeline;
   record.claimant = record.primary = leader;
   record.sync_set.clear();
   for (const std::string& name : lost) {
@@ -30,14 +30,14 @@ Result<ShardRecord> with_rollback(ShardRecord record, const std::string& leader,
   if (record.members.size() < record.barred.size() + 2) record.barred.clear();
   record.stopped_at.reset();
   if (all_archived) record.stopped_at = Lsn();  // The new timeline has acknowledged nothing.
-  record.lossy_timeline = record.rollback_timeline = timeline.number;
+  record.breaks.add(rollback);
   record.begin_epoch();
   return record;
 }
 
 bool another_rewinds_first(const ShardRecord& record, const std::string& self, Reports others, bool early) {
   const NodeReport* leader = report_of(others, record.claimant);
-  const Lsn target = leader == nullptr ? Lsn() : start_of(leader->history, record.rollback_timeline);
+  const Lsn target = leader == nullptr ? Lsn() : start_of(leader->history, record.breaks.last_rollback());
   for (const Member& member : record.members) {
     if (!may_be_sync(record, record.claimant, member.name)) continue;
     if (member.name == self) return false;

@@ -330,7 +330,7 @@ def test_slots_outlive_a_primary_that_let_no_client_in_and_lost_its_disk(new_sha
     for name in ("n1", "n2", "n3"):
         shard.run("cluster", "start", name)
     shard.primary()
-    assert stored_in_etcd(shard)["record"]["abandoning_timeline"] > 0
+    assert stored_in_etcd(shard)["record"]["breaks"][-1]["kind"] == "abandonment"
     assert of_slot(shard, "invalidation_reason") is None
     assert first_transaction(shard.conninfo()) == [1]
 

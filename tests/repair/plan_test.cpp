@@ -15,8 +15,9 @@ class Planning : public testing::Test {
  protected:
   RepairPlan with_log_to(std::uint64_t end, std::uint64_t lossy_timeline = 0) {
     facts_.log_end = Lsn(end);
-    facts_.lossy_timeline = lossy_timeline;
-    return plan_repair(facts_);
+    RepairFacts facts = facts_;
+    if (lossy_timeline != 0) facts.breaks.add({.kind = Break::Kind::kLoss, .timeline = {lossy_timeline}});
+    return plan_repair(facts);
   }
 
   History first_ = History().branch(kFirst, Lsn());
@@ -37,7 +38,7 @@ TEST_F(Planning, DoesTheLeastThatWillDo) {
 }
 
 TEST_F(Planning, ANodeFromBeforeARollbackResyncsThoughItsLogHasNotDiverged) {
-  facts_.restored_timeline = kSecond.number;
+  facts_.breaks.add({.kind = Break::Kind::kRestore, .timeline = kSecond});
   EXPECT_EQ(with_log_to(90).pages, kDiffering);
   EXPECT_FALSE(with_log_to(90).waits_for_record);
   state_.history = primary_.history;
@@ -45,7 +46,7 @@ TEST_F(Planning, ANodeFromBeforeARollbackResyncsThoughItsLogHasNotDiverged) {
 }
 
 TEST_F(Planning, EveryNodeRewindsAfterTheRollbackOfARunningShard) {
-  facts_.rollback_timeline = kSecond.number;
+  facts_.breaks.add({.kind = Break::Kind::kRollback, .timeline = kSecond});
   EXPECT_EQ(with_log_to(90, kSecond.number).pages, kDiverged)
       << "or it could lead before sequences have moved";
   state_.log_start = state_.redo = state_.ceiling = Lsn(200);
@@ -60,10 +61,26 @@ TEST_F(Planning, ARestoredNodeResyncsIfItsRollbackWasUndone) {
   state_.history = primary_.history.branch(restored, Lsn(200));
   primary_.history = primary_.history.branch({restored.number + 1, 78}, Lsn(300));
   EXPECT_EQ(with_log_to(200).pages, kNone);
-  facts_.restored_timeline = restored.number;
+  facts_.breaks.add({.kind = Break::Kind::kRestore, .timeline = restored});
   EXPECT_EQ(with_log_to(200).pages, kDiffering);
   state_.history = state_.history.branch({restored.number + 1, 79}, Lsn(210));
   EXPECT_EQ(with_log_to(220).pages, kDiffering) << "it has led since";
+}
+
+TEST_F(Planning, ATimelineWithTheNumberOfARollbackIsNotThatRollback) {
+  state_.history = first_.branch({kSecond.number, 99}, Lsn(80));
+  facts_.breaks.add({.kind = Break::Kind::kRollback, .timeline = kSecond});
+  EXPECT_TRUE(with_log_to(90).follows_rollback);
+  facts_.breaks.add({.kind = Break::Kind::kRestore, .timeline = kSecond});
+  EXPECT_EQ(with_log_to(90).pages, kDiffering);
+}
+
+TEST_F(Planning, PagesThatWereCopiedFromALostTimelineOfTheSameNumberAreNotKept) {
+  state_.condition = Condition::kRewinding;
+  state_.promised = kSecond;
+  EXPECT_EQ(with_log_to(120, kSecond.number).pages, kDiverged);
+  state_.promised = {kSecond.number, 99};
+  EXPECT_EQ(with_log_to(120, kSecond.number).pages, kDiffering);
 }
 
 TEST_F(Planning, AResyncResumesOnlyWhileItsPagesAreValid) {
@@ -77,7 +94,7 @@ TEST_F(Planning, AResyncResumesOnlyWhileItsPagesAreValid) {
   EXPECT_FALSE(with_log_to(90).resumes);
   state_.condition = Condition::kResyncing;
   state_.history = primary_.history;
-  facts_.restored_timeline = kSecond.number;
+  facts_.breaks.add({.kind = Break::Kind::kRestore, .timeline = kSecond});
   EXPECT_FALSE(with_log_to(90).resumes) << "the shard was rolled back";
 }
 

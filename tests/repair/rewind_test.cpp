@@ -64,11 +64,12 @@ Result<> repair(TestStorage& node, TestStorage& primary, CopyProgress& progress,
                            .log_end = log.end(),
                            .saved = log.saved().get(),
                            .starved = circumstances.starved};
-  const RepairFacts facts{.state = node.control->state(),
-                          .log_end = node.log ? std::optional(node.log->end()) : std::nullopt,
-                          .primary = given,
-                          .rollback_timeline = circumstances.rollback_timeline,
-                          .resync = circumstances.resync};
+  RepairFacts facts{.state = node.control->state(),
+                    .log_end = node.log ? std::optional(node.log->end()) : std::nullopt,
+                    .primary = given,
+                    .resync = circumstances.resync};
+  if (circumstances.rollback_timeline != 0)
+    facts.breaks.add({.kind = Break::Kind::kRollback, .timeline = {circumstances.rollback_timeline}});
   const RepairPlan plan = plan_repair(facts);
   Repair steps(folder, given, plan, progress, circumstances.mark_interval);
   TRY(steps.prepare_log([] {}, {}));
@@ -237,10 +238,9 @@ TEST_F(Rewind, AMendingLongAfterARollbackIsNoResync) {
   must(old_.control->update([](ControlState& state) { state.promised = {}; }));
   mark_unusable(*old_.control, {ErrorCode::kCorrupt, "damaged"}, {&page, 1});
   must(begin_mending(*old_.control, {&page, 1}));
-  const RepairFacts facts{.state = old_.control->state(),
-                          .log_end = old_.log->end(),
-                          .primary = {.history = history},
-                          .lossy_timeline = history.newest().number};
+  RepairFacts facts{
+      .state = old_.control->state(), .log_end = old_.log->end(), .primary = {.history = history}};
+  facts.breaks.add({.kind = Break::Kind::kLoss, .timeline = history.newest()});
   EXPECT_EQ(plan_repair(facts).pages, PagesToCopy::kDiverged);
 }
 

@@ -245,12 +245,14 @@ TEST(Candidacy, ARestartedNodeStillKnowsThatItsOlderLogIsArchived) {
 TEST(Candidacy, ANodeFromBeforeARollbackResyncsBeforeItLeads) {
   ShardRecord record = five_nodes();
   record.claimed = record.timeline = kSecond;
-  record.restored_timeline = kSecond.number;
+  record.breaks.add({.kind = Break::Kind::kRestore, .timeline = kSecond});
   record.sync_set = {"n2"};
   std::vector reports = {standby("n2", 200), restarted("n3", 50)};
   reports[0].history = first_history().branch(kSecond, Lsn(100));
   EXPECT_THAT(candidacy("n3", reports, record, Mandate::kTakeOver).reason, HasSubstr("resynced"));
   EXPECT_EQ(candidacy("n2", reports, record).verdict, Verdict::kClaim);
+  reports[1].history = first_history().branch({kSecond.number, kSecond.id + 1}, Lsn(40));
+  EXPECT_TRUE(predates_rollback(record, reports[1])) << "its timeline has only the same number";
 }
 
 TEST(Election, ALogThatEndsBeforeThePrimarysCleanStopIsAnOlderCopy) {

@@ -27,7 +27,7 @@ TEST(Notice, ComesBeforeASetIsEmptiedAndNotBeforeItIsFilled) {
 
 TEST(Notice, IsNotNeededAfterAnAcceptedLoss) {
   ShardRecord record = led("n1", {"n2"});
-  record.lossy_timeline = 2;
+  record.breaks.add({.kind = Break::Kind::kLoss, .timeline = {2}});
   EXPECT_FALSE(needs_notice(record, led("n3", {})));
 }
 
@@ -90,7 +90,7 @@ TEST(Notice, EveryShardGivesOneBeforeItsPrimaryCanDoWithoutTwoMembers) {
   EXPECT_FALSE(may_leave_voters_behind(four, three) || may_leave_voters_behind(two, three));
   three.sync_set.clear();
   EXPECT_TRUE(may_leave_voters_behind(three, two));
-  three.lossy_timeline = three.timeline.number;
+  three.breaks.add({.kind = Break::Kind::kLoss, .timeline = three.timeline});
   EXPECT_FALSE(may_leave_voters_behind(three, two));
 }
 

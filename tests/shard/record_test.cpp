@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "runtime/task.h"
+#include "shard/stored_breaks.h"
 #include "support/support.h"
 
 namespace tideline {
@@ -28,10 +29,9 @@ TEST(ShardRecord, SurvivesEncoding) {
   record.claimed = {7, ~std::uint64_t{0}};
   record.sync_set = {"n2"};
   record.paused = true;
-  record.lossy_timeline = 3;
-  record.restored_timeline = 2;
-  record.abandoning_timeline = 3;
-  record.loss_before_abandoning = 2;
+  record.breaks.add(
+      {.kind = Break::Kind::kRestore, .timeline = {2, 22}, .fork = Lsn(9), .all_read_of = Timeline{1, 11}});
+  record.breaks.add({.kind = Break::Kind::kAbandonment, .timeline = {3, 33}});
   record.closed_at = {{6, 66}, Lsn(100)};
   record.departed = 1;
   record.departed_lost = true;
@@ -60,11 +60,45 @@ TEST(ShardRecord, IsReadableOnlyByProgramsThatSupportItsLevel) {
 
 TEST(ShardRecord, AnAbandonmentHidesNoLossBeforeOrAfterIt) {
   ShardRecord record = two_nodes();
-  record.lossy_timeline = record.abandoning_timeline = 5;
-  record.loss_before_abandoning = 4;
+  record.breaks.add({.kind = Break::Kind::kLoss, .timeline = {4, 44}});
+  record.breaks.add({.kind = Break::Kind::kAbandonment, .timeline = {5, 55}});
   EXPECT_EQ(record.last_loss(), 4);
-  record.lossy_timeline = 6;
+  EXPECT_EQ(record.last_cut(), 5);
+  record.breaks.add({.kind = Break::Kind::kLoss, .timeline = {6, 66}});
   EXPECT_EQ(record.last_loss(), 6);
+}
+
+TEST(ShardRecord, HasTheNumbersOf060OnlyWhileThatMayRun) {
+  ShardRecord record = two_nodes();
+  record.breaks.add({.kind = Break::Kind::kRestore, .timeline = {4, 44}});
+  EXPECT_FALSE(record.encode().contains("lossy_timeline"));
+  record.level = FeatureLevel::kRelease6;
+  for (const char* field : {R"("lossy_timeline":4)", R"("rollback_timeline":4)", R"("restored_timeline":4)"})
+    EXPECT_TRUE(record.encode().contains(field)) << field;
+  EXPECT_EQ(must(ShardRecord::decode(record.encode())), record);
+}
+
+TEST(ShardRecord, AnswersAlikeOnce060HasDroppedItsBreaks) {
+  const auto answers = [](const Breaks& breaks) {
+    return std::array{breaks.last_cut().timeline.number, breaks.last_loss().timeline.number,
+                      breaks.last_rollback().timeline.number, breaks.last_restore().timeline.number};
+  };
+  constexpr std::uint64_t kKinds = 5;
+  for (std::uint64_t series = 0; series < kKinds * kKinds * kKinds * kKinds; ++series) {
+    Breaks breaks;
+    for (std::uint64_t number = 2, rest = series; number < 6; ++number, rest /= kKinds) {
+      breaks.add({.kind = static_cast<Break::Kind>(rest % kKinds), .timeline = {number, 7}});
+      const Breaks read = breaks_of_0_6(numbers_for_0_6(breaks));
+      EXPECT_EQ(answers(read), answers(breaks)) << to_json(breaks);
+      EXPECT_EQ(numbers_for_0_6(read), numbers_for_0_6(breaks));
+    }
+  }
+}
+
+TEST(ShardRecord, ASkippedNumberOf060SaysThatARollbackLeftLogUnread) {
+  const Breaks breaks = breaks_of_0_6({{"lossy_timeline", 5}, {"rollback_timeline", 5}});
+  EXPECT_FALSE(breaks.left_unread({4, 44}, {4, 44}));
+  EXPECT_TRUE(breaks.left_unread({3, 33}, {3, 33}));
 }
 
 TEST(ShardRecord, GuardsItsMembers) {

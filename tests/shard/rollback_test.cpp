@@ -9,7 +9,8 @@ namespace {
 class AfterARollback : public testing::Test {
  protected:
   AfterARollback() {
-    record_ = must(with_rollback(record_, "n1", {2, 22}, {}, true));
+    record_ =
+        must(with_rollback(record_, "n1", {.kind = Break::Kind::kRollback, .timeline = {2, 22}}, {}, true));
     for (const Member& member : record_.members) {
       NodeReport& report = reports_.emplace_back();
       report.name = member.name;

@@ -70,7 +70,8 @@ void Shard::claim(SimulatedNode& node, bool rehearse) {
   }
   stop_turn(node);
   ShardRecord next = with_claim(record, node.name, probed, ++next_id_);
-  if (may_abandon_timeline(record, probed)) next.lossy_timeline = next.claimed.number;
+  if (may_abandon_timeline(record, probed))
+    next.breaks.add({.kind = Break::Kind::kAbandonment, .timeline = next.claimed});
   send_swap(node, next, [this](SimulatedNode& self, const ShardRecord& claim) {
     learn(self, claim);
     if (self.memory.allegiance.promised() != claim.claimed || shipped_.contains(claim.claimed.id)) return;
@@ -109,7 +110,7 @@ bool Shard::adopt(SimulatedNode& node, const History& history, bool may_rewind) 
 void Shard::conclude(SimulatedNode& node) {
   if (!node.memory.campaign) return;
   const ShardRecord& claim = node.memory.campaign->claim;
-  const bool abandons = claim.lossy_timeline == claim.claimed.number &&
+  const bool abandons = claim.breaks.last_cut().began(claim.claimed) &&
                         may_abandon_timeline(claim, node.memory.campaign->reports);
   if (!still_needed(claim, node.memory.campaign->reports).empty() && !abandons) {
     if (calm_) node.memory.campaign.reset();

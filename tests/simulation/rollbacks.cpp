@@ -248,7 +248,7 @@ class Rollbacks {
 
   // Gives the last rollback's timeline.
   std::uint64_t notice_rollback() {
-    if (std::exchange(noticed_, shard_.record().rollback_timeline) != shard_.record().rollback_timeline) {
+    if (std::exchange(noticed_, shard_.record().last_rollback()) != shard_.record().last_rollback()) {
       count("rollbacks");
       payments_ = aimed_at_.payments;
       rows_ = aimed_at_.rows;

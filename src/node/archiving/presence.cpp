@@ -56,7 +56,7 @@ repo::Presence::Primary pulsing_primary(Storage& storage, Links& links, LogSende
   const Duration interval = upkeep_interval(links.config);
   repo::Presence::Primary primary{
       .history = log.history(),
-      .lossy_timeline = links.records.known()->lossy_timeline,
+      .lossy_timeline = links.records.known()->last_cut(),
       .interval = interval,
       .saved = [&log] { return log.saved().get(); },
       .members_need =

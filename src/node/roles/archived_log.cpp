@@ -36,7 +36,7 @@ Result<Glance> read(repo::Repository& repository, const ShardRecord& record, con
   TRY(repository.connect(stop));
   const repo::EndWitnesses witnesses = TRY(read_witnesses(repository, wanted, stop));
   repo::ArchiveIndex index =
-      TRY(repo::own_archive(repository, {record.timeline, known, record.lossy_timeline}, stop));
+      TRY(repo::own_archive(repository, {record.timeline, known, record.last_cut()}, stop));
   const Lsn end = TRY(index.end());
   const Result<> whole = witnesses.confirm_newest(index, end);
   if (wanted == Witnesses::kAll) TRY(whole);
@@ -71,8 +71,8 @@ std::optional<ArchivedLog> carried_on(const ArchivedLog& first, ArchivedLog seco
     second = {first.history, std::min(second.end, second.history.fork_from(first.history))};
   // The second may not have heard yet that its history was given up. That happens when the election that
   // accepts the loss records its timeline.
-  const std::uint64_t loss = record.last_loss() <= record.timeline.number ? record.last_loss() : 0;
-  if (second.end <= first.end || second.history.newest().number < loss ||
+  const Break loss = record.last_loss() <= record.timeline.number ? record.breaks.last_loss() : Break();
+  if (second.end <= first.end || loss.is_missed_by(second.history) ||
       predates_rollback(record, second.as_report()) || second.history.fork_from(first.history) < first.end)
     return std::nullopt;
   return second;

@@ -236,7 +236,9 @@ Result<> check_keeps_rollback(const ShardRecord& record, Reports probed, const A
   const auto predates = [&](const NodeReport& node) { return predates_rollback(record, node); };
   // In the first case, `recover-etcd` was told to undo it.
   if (record.timeline.number < record.last_rollback() || !std::ranges::all_of(probed, predates)) return {};
-  if (archive.history.timeline_until(archive.end).number >= record.last_rollback()) return {};
+  if (!predates(archive.as_report()) &&
+      archive.history.timeline_until(archive.end).number >= record.last_rollback())
+    return {};
   return fail(ErrorCode::kDenied,
               "the shard was rolled back, and none of these nodes has that state. Bring back {}, or restore "
               "into another node's folder and run `tideline rollback` for that one",
@@ -294,16 +296,14 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
   ShardRecord claim = with_claim(record, links.config.name, known, random_id());
   // It is part of the claim, since followers cut their logs before the timeline is recorded.
   const bool abandons = may_abandon_timeline(record, probed);
-  if (mandate == Mandate::kAcceptDataLoss || abandons) claim.lossy_timeline = claim.claimed.number;
   if (mandate == Mandate::kAcceptDataLoss) {
+    claim.breaks.add({.kind = Break::Kind::kLoss, .timeline = claim.claimed});
     // That loss is not of archived log. Should this election fail, the next must fetch it.
     claim.awaits_archive = needs_archive;
     claim.lost_repository = needs_archive && losses.repository;
     claim.lost_second_repository = needs_archive && losses.second_repository;
-  }
-  if (mandate != Mandate::kAcceptDataLoss && abandons) {
-    claim.abandoning_timeline = claim.claimed.number;
-    claim.loss_before_abandoning = record.last_loss();
+  } else if (abandons) {
+    claim.breaks.add({.kind = Break::Kind::kAbandonment, .timeline = claim.claimed});
   }
   const bool gives_notice = election_needs_notice(claim, probed);
   if (gives_notice) TRY(give_notice(links, record, losses.gone_for_good(), called_off));

@@ -37,9 +37,9 @@ Result<changes::CreatedSlots> slots_in_later_log(const std::shared_ptr<repo::Rep
                                                  GivenUpReader::Progress progress) {
   repo::ArchiveIndex archive = TRY(repo::ArchiveIndex::open_timeline(*repository, 0, {}));
   const Timeline newest = std::max(restored.newest(), archive.history().newest());
-  GivenUpReader reader(repository,
-                       TRY(history_after_rollback(*repository, newest, restored, target, false, {})),
-                       std::move(progress));
+  GivenUpReader reader(
+      repository, TRY(history_after_rollback(*repository, newest, restored, target, false, kOwnLevel, {})),
+      std::move(progress));
   TRY(reader.read_on({archive.history(), TRY(archive.end())}, {}));
   return std::move(reader.found.slots);
 }

@@ -45,7 +45,7 @@ void serve_copies(Standing& standing, Links& links, Service& service) {
        .leftover = leftover_for_backups(standing, *links.others),
        .ask_helper = std::bind_front(ask_for_help, std::ref(links)),
        .confirmed_saved = confirmed_saved,
-       .restored_timeline = [&links] { return links.records.known()->restored_timeline; },
+       .restored_timeline = [&links] { return links.records.known()->last_restore(); },
        .outdate_copies = std::bind_front(outdate_copies, std::ref(links))});
 }
 

@@ -16,11 +16,13 @@ constexpr std::uint64_t kProgressBytes = 16 * kMiB;
 }  // namespace
 
 Result<History> history_after_rollback(repo::Repository& repository, Timeline newest, const History& kept,
-                                       Lsn target, bool may_lose, const std::stop_token& stop) {
+                                       Lsn target, bool may_lose, FeatureLevel level,
+                                       const std::stop_token& stop) {
   const repo::ArchiveIndex archive = TRY(repo::ArchiveIndex::open(repository, kept, stop));
   for (const repo::ArchiveIndex::Stream& stream : archive.streams())
     newest = std::max(newest, stream.name.timeline);
-  return kept.branch({newest.number + (may_lose ? 2 : 1), random_id()}, target);
+  return kept.branch({newest.number + (may_lose && level == FeatureLevel::kRelease6 ? 2 : 1), random_id()},
+                     target);
 }
 
 Result<> GivenUp::require_all_read() const {
@@ -40,8 +42,14 @@ Result<> GivenUp::require_all_read() const {
 
 void GivenUp::count_leaps(const ShardRecord& record, const ArchivedLog& archive) {
   if (require_all_read() && require_all_archived(record, archive)) return;
-  const bool misses_a_loss = record.last_loss() > archive.history.newest().number;
-  leaps = 1 + (misses_a_loss ? count_lost_leaps(archive.history, record.timeline) : 0);
+  leaps = 1 + count_lost_leaps(archive.history, record.breaks, record.timeline.number);
+}
+
+Break GivenUp::as_break(Break::Kind kind, const ShardRecord& record, const History& kept) const {
+  return {.kind = kind,
+          .timeline = kept.newest(),
+          .fork = kept.entries().back().start,
+          .all_read_of = leaps == 0 ? std::optional(record.timeline) : std::nullopt};
 }
 
 Result<> GivenUpReader::read(const ArchivedLog& present, const std::stop_token& stop) {

@@ -11,11 +11,11 @@
 namespace tideline {
 
 // `kept` up to the target, and from there a timeline that is newer than `newest` and than all in the archive.
-// A rollback that `may_lose` log skips a number, so that the other nodes read theirs: see
-// keep_lost_numbers().
+// Only a skipped number tells 0.6.0 that a rollback may have left log unread, so one that `may_lose` log
+// skips one while the shard's `level` admits that release.
 [[nodiscard]] Result<History> history_after_rollback(repo::Repository& repository, Timeline newest,
                                                      const History& kept, Lsn target, bool may_lose,
-                                                     const std::stop_token& stop);
+                                                     FeatureLevel level, const std::stop_token& stop);
 
 struct GivenUp {
   sql::GivenNumbers numbers;
@@ -27,6 +27,8 @@ struct GivenUp {
   [[nodiscard]] Result<> require_all_read() const;
   // Once all is read. `record` is the one that the rollback replaces.
   void count_leaps(const ShardRecord& record, const ArchivedLog& archive);
+  // After that, for the rollback that makes the history `kept`.
+  [[nodiscard]] Break as_break(Break::Kind kind, const ShardRecord& record, const History& kept) const;
 };
 
 class GivenUpReader {

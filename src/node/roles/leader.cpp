@@ -171,7 +171,9 @@ Result<ShardRecord> Leader::record_timeline(Lsn started) {
                           victory_.alone ? Seats{} : TRY(first_sync_set(record, started))));
     note_closed(next, storage_.log().history());
     // Its free pages are not the blank ones of the restore, so all others must copy its own.
-    if (victory_.predates_rollback) next.restored_timeline = turn_.timeline.number;
+    if (victory_.predates_rollback)
+      next.breaks.add({.kind = Break::Kind::kUndoneRollback, .timeline = turn_.timeline});
+    next.breaks.note_fork(record.timeline, storage_.log().history().entries().back().start);
     TRY(check_unrivalled());
     if (const Result<> given = give_notice(links_, record, next, turn_.stop, victory_.losses.gone_for_good());
         !given) {
@@ -196,8 +198,7 @@ Result<ShardRecord> Leader::record_timeline(Lsn started) {
     if (!sleep_for(pause.next(), turn_.stop)) return fail(deposed());
   }
   // A rollback may have left members out, who know nothing of it.
-  if (const ShardRecord& claim = victory_.claim;
-      claim.last_rollback() != 0 && claim.last_rollback() == claim.timeline.number)
+  if (victory_.claim.breaks.last_rollback().began(victory_.claim.timeline))
     store_members_mark(links_, record);
   return record;
 }

@@ -15,7 +15,7 @@ namespace {
 constexpr Format kFormat{"TLLOSNUM", 1};  // The numbers of each loss, sized.
 constexpr Duration kWaitForSaving = 30s;
 constexpr Duration kWaitForAnswer = 2 * kWaitForSaving;
-constexpr std::uint64_t kMostLostLeaps = 9;  // Failed elections use up timelines too.
+constexpr std::uint64_t kMostLostTimelines = 9;  // Failed elections use up timelines too.
 
 Result<Bytes> read_kept(const Path& path) {
   const Result<Bytes> sealed = read_file(path);
@@ -40,22 +40,21 @@ void forget(const Path& path) {
 
 }  // namespace
 
-std::uint64_t count_lost_leaps(const History& history, Timeline last_recorded) {
+std::uint64_t count_lost_leaps(const History& history, const Breaks& breaks, std::uint64_t last_served) {
   std::uint64_t reached = 0;
   for (const History::Entry& entry : history.entries()) {
-    if (entry.timeline.number <= last_recorded.number) reached = entry.timeline.number;
+    if (entry.timeline.number <= last_served) reached = entry.timeline.number;
   }
-  return std::min(last_recorded.number - reached, kMostLostLeaps);
+  return std::min(last_served - reached, kMostLostTimelines) + breaks.count_losses(reached, last_served);
 }
 
 Result<> keep_lost_numbers(Storage& storage, const ShardRecord& record, Lsn fork) {
   if (!storage.has_log()) return {};
   Log& log = storage.log();
   const Lsn end = log.flushed().get();
-  const std::uint64_t timeline = log.history().timeline_until(end).number;
-  // A rollback has read its numbers from the archive. That lacks what a timeline in between gave up, and
-  // a rollback that accepts a loss leaves a number in between.
-  if (fork >= end || record.last_loss() <= timeline || record.last_rollback() == timeline + 1) return {};
+  const History history = log.history();
+  if (fork >= end || !record.breaks.left_unread(history.timeline_until(fork), history.timeline_until(end)))
+    return {};
 
   const Retention::Hold hold = log.retention().hold_all("the numbers of lost log");
   sql::GivenNumbers numbers;
@@ -110,14 +109,15 @@ Result<> pass_lost_numbers(Service& service, ByteView numbers, const std::stop_t
 
 Result<> leave_lost_numbers_behind(Storage& storage, txn::Database& database, const ShardRecord& claim) {
   const Log& log = storage.log();
-  const std::uint64_t loss = claim.last_loss() > claim.last_rollback() ? claim.last_loss() : 0;
+  // A rollback leaves its own count of leaps: see carried_numbers.h.
+  const Break last = claim.breaks.last_loss();
+  const std::uint64_t loss = last.kind == Break::Kind::kLoss ? last.timeline.number : 0;
   // `recover-etcd` records the timeline of the best log that is left, so any before the loss may have served.
-  Timeline last_served = claim.timeline;
+  std::uint64_t last_served = claim.timeline.number;
   const Incarnation led = claim.seat(claim.primary).incarnation;
-  if ((led == Incarnation::kNone || led == kAbsent) && loss > last_served.number)
-    last_served.number = loss - 1;
+  if ((led == Incarnation::kNone || led == kAbsent) && loss > last_served) last_served = loss - 1;
   TRY(sql::leap_past_lost_numbers(database, loss, loss > claim.timeline.number,
-                                  count_lost_leaps(log.history(), last_served)));
+                                  count_lost_leaps(log.history(), claim.breaks, last_served)));
 
   const Path path = storage.control().data_dir() / data_folder::kLostNumbers;
   const Result<Bytes> kept = read_kept(path);

@@ -6,8 +6,10 @@
 
 namespace tideline {
 
-// Each timeline that `history` lacks as a whole may have begun with a leap.
-[[nodiscard]] std::uint64_t count_lost_leaps(const History& history, Timeline last_recorded);
+// Each timeline up to `last_served` that `history` lacks as a whole may have given a leap's worth of numbers,
+// and each loss among them began with a leap besides.
+[[nodiscard]] std::uint64_t count_lost_leaps(const History& history, const Breaks& breaks,
+                                             std::uint64_t last_served);
 
 // Does nothing unless the log past `fork` was given up in that way.
 [[nodiscard]] Result<> keep_lost_numbers(Storage& storage, const ShardRecord& record, Lsn fork);

@@ -39,9 +39,7 @@ RepairFacts repair_facts(const Config& config, const DataFolder& folder, const S
   return {.state = folder.control().state(),
           .log_end = folder.has_log() ? std::optional(folder.log().end()) : std::nullopt,
           .primary = primary,
-          .lossy_timeline = record.lossy_timeline,
-          .restored_timeline = record.restored_timeline,
-          .rollback_timeline = record.rollback_timeline,
+          .breaks = record.breaks,
           .cache_bytes = config.cache_size,
           .redo_distance = config.redo_distance};
 }

@@ -57,8 +57,7 @@ bool saves_alone(const ShardRecord& record, const std::string& name) {
 // Only the machine that it crashed on knows how far a single node had saved.
 Result<> require_mark_after_crash(Links& links, const ShardRecord& record, Lsn log_end) {
   const Config& config = links.config;
-  if (record.stopped_at || record.lossy_timeline > record.timeline.number ||
-      record.last_rollback() >= record.timeline.number)
+  if (record.stopped_at || record.cut_is_pending() || record.last_rollback() >= record.timeline.number)
     return {};
   if (!record.marked && links.repo.tally_keeper().home().state() != Home::State::kMoved) return {};
   if (TRY(SavedMark::read(record, config)).timeline >= record.timeline ||
@@ -79,7 +78,7 @@ Result<> require_all_saved_alone(Standing& standing, Links& links, const ShardRe
                                  Reports probed) {
   if (!saves_alone(record, links.config.name)) return {};
   const LogTip saved = TRY(SavedMark::read(record, links.config));
-  if (std::max(record.lossy_timeline, record.restored_timeline) > saved.timeline.number) return {};
+  if (std::max(record.last_cut(), record.last_restore()) > saved.timeline.number) return {};
   const NodeReport own = standing.report();  // After the marks, which a running primary still raises.
   if (std::max(tip_of(record, own), tip_of(record, best_log(record, probed, {}))) >= saved) return {};
   return fail(
@@ -92,7 +91,7 @@ Result<> require_all_saved_alone(Standing& standing, Links& links, const ShardRe
 
 // An operator has accepted a loss since that log was written, and may have declared the repository lost.
 bool was_given_up(const ArchivedLog& archive, const ShardRecord& record) {
-  return record.lossy_timeline > std::max(record.timeline.number, archive.history.newest().number);
+  return record.last_cut() > std::max(record.timeline.number, archive.history.newest().number);
 }
 
 Result<> check_witnesses(Standing& standing, Links& links, const ShardRecord& record, Reports probed,
@@ -100,7 +99,7 @@ Result<> check_witnesses(Standing& standing, Links& links, const ShardRecord& re
   TRY(check_against_members(record, probed));
   if (!still_needed(record, probed, lost).empty()) return {};  // The record claims nothing of these logs.
   // `recover-etcd` has heard everyone, and an operator has given up the rest.
-  if (record.lossy_timeline > record.timeline.number && unheard_members(record, probed).empty()) return {};
+  if (record.cut_is_pending() && unheard_members(record, probed).empty()) return {};
   TRY(require_all_saved_alone(standing, links, record, probed));
   std::unique_lock lock(links.unexplained_mutex);
   ArchivedLog archive = links.unexplained;

@@ -152,7 +152,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   }
   // The best log would be one that the rollback gives up.
   const NodeReport* leader = report_of(probed, known.primary);
-  if (leader != nullptr && known.timeline.number == known.rollback_timeline &&
+  if (leader != nullptr && known.breaks.last_rollback().began(known.timeline) &&
       predates_rollback(known, *leader) && !accept_data_loss) {
     return fail(ErrorCode::kConflict,
                 "{} has yet to finish a rollback. Retry once it has, or add --accept-data-loss to undo that",
@@ -224,7 +224,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   if (leaves_out) record.generation += kRecoveryLeap;
   std::ranges::sort(record.sync_set);
   if (losses.members.size() > 1 || record.awaits_archive || !whole)
-    record.lossy_timeline = record.claimed.number;
+    record.breaks.add({.kind = Break::Kind::kLoss, .timeline = record.claimed});
   // An empty folder answers no peer until etcd has a record, so it has counted as lost until here.
   record.members = known.members;
   if (std::ranges::any_of(reports, [&](const NodeReport& node) { return !known.is_barred(node.name); }))

@@ -36,9 +36,8 @@ bool has_no_other_witness(const Config& config, const ShardRecord& record, Repor
                           const RanOn& ran_on) {
   const bool stop_is_witnessed =
       record.stopped_at && (!config.etcd_peers.contains(config.name) || ran_on.members.contains(config.name));
-  return record.members.size() == 1 && record.timeline != Timeline() &&
-         record.lossy_timeline <= record.timeline.number && !stop_is_witnessed &&
-         std::ranges::any_of(reports, &NodeReport::knows_archive);
+  return record.members.size() == 1 && record.timeline != Timeline() && !record.cut_is_pending() &&
+         !stop_is_witnessed && std::ranges::any_of(reports, &NodeReport::knows_archive);
 }
 
 // Asks the repository and etcd at once, since either may hang.

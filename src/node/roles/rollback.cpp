@@ -39,7 +39,7 @@ Lsn fork_of(const History& own, const repo::RestorePlan& plan) {
 // earlier, and an earlier backup would fill others that the nodes have blank (I1).
 Result<> require_no_restore_since(Lsn position, const History& history, const ShardRecord& record) {
   for (const auto& [timeline, start] : history.entries()) {
-    if (timeline.number > record.restored_timeline || start < position) continue;
+    if (timeline.number > record.last_restore() || start < position) continue;
     return fail(ErrorCode::kUnsupported,
                 "the shard was rolled back to a restored folder since that target or its full backup. Stop "
                 "it, and use `tideline restore --reuse` and `tideline rollback NODE`");
@@ -107,8 +107,9 @@ class Preparation {
         storage_.control().state().condition != Condition::kSound)
       return fail(ErrorCode::kConflict, "a failover or a repair is under way");
     lease_ = TRY(repo::ReaderLease::take(repository_, plan_.needs_from(), stop));
-    staged_.history = summary_.history = TRY(history_after_rollback(
-        *repository_, before_.claimed, plan_.history, plan_.target, request_.accept_data_loss, stop));
+    staged_.history = summary_.history =
+        TRY(history_after_rollback(*repository_, before_.claimed, plan_.history, plan_.target,
+                                   request_.accept_data_loss, before_.level, stop));
     if (!others_save_writes(stop)) TRY(stop_writes(TimeLimit(kLongestDecision, stop).token()));
     TRY(stage_pages(progress, stop));
     TRY(fault_point("rollback.staged"));
@@ -203,8 +204,8 @@ class Preparation {
     summary_.given_up.count_leaps(stopped, archived);
     if (!request_.accept_data_loss) TRY(summary_.given_up.require_all_read());
 
-    const Timeline timeline = staged_.history.newest();
-    TRY(leave_given_numbers(config_.data_dir, timeline, summary_.given_up));
+    const Break rollback = summary_.given_up.as_break(Break::Kind::kRollback, stopped, staged_.history);
+    TRY(leave_given_numbers(config_.data_dir, rollback.timeline, summary_.given_up));
     TRY(staged_.store_plan(config_.data_dir, summary_.given_up.discarded));
     TRY(fault_point("rollback.before_record"));
     // The primary may still be replacing this node in its sync set.
@@ -213,7 +214,7 @@ class Preparation {
       if (record.stopped_at != stopped.stopped_at)
         return fail(ErrorCode::kConflict, "{} took writes again", record.primary);
       const ShardRecord next =
-          TRY(with_rollback(record, config_.name, timeline, request_.lost, all_archived));
+          TRY(with_rollback(record, config_.name, rollback, request_.lost, all_archived));
       TRY(give_notice(links_, record, next, stop, request_.lost));
       TRY(close_all_members(links_, request_, record, stop));
       TRY(fault_point("rollback.members_closed"));

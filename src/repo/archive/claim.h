@@ -22,7 +22,7 @@ namespace tideline::repo {
 struct Lineage {
   Timeline recorded;                 // The last.
   History known;                     // It may be older.
-  std::uint64_t lossy_timeline = 0;  // See ShardRecord.
+  std::uint64_t lossy_timeline = 0;  // See Breaks::last_cut().
 };
 
 // The shard's archive, even while a copy uses the repository too. kConflict if it could be either.

@@ -47,7 +47,7 @@ RepairFacts RepairChoice::facts() const {
 ShardRecord RepairChoice::record_or_worst_case() const {
   const bool is_known = knows_timeline();
   ShardRecord record = *node_.links.records.known();
-  if (!is_known) record.lossy_timeline = node_.turn.timeline.number;
+  if (!is_known) record.breaks.add({.kind = Break::Kind::kLoss, .timeline = node_.turn.timeline});
   return record;
 }
 

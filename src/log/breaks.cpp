@@ -1,0 +1,81 @@
+#include "log/breaks.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tideline {
+namespace {
+
+using enum Break::Kind;
+
+constexpr Breaks::Kinds kLosses{kLoss, kRollback, kRestore};
+
+bool is_one_of(const Break& each, Breaks::Kinds kinds) { return std::ranges::count(kinds, each.kind) > 0; }
+
+bool may_be(Timeline noted, Timeline other) {
+  return noted.number == other.number && (noted.id == 0 || noted.id == other.id);
+}
+
+}  // namespace
+
+bool Break::began(Timeline other) const { return timeline.number != 0 && may_be(timeline, other); }
+
+bool Break::is_missed_by(const History& history) const {
+  const auto is_rival = [&](const History::Entry& entry) {
+    return entry.timeline.number == timeline.number && !began(entry.timeline);
+  };
+  if (history.newest().number < timeline.number || std::ranges::any_of(history.entries(), is_rival))
+    return true;
+  // After a loss, an abandonment may still go on from a log that is longer than the fork.
+  return fork && !is_one_of(*this, {kLoss, kAbandonment}) &&
+         history.timeline_from(*fork).number < timeline.number;
+}
+
+void Breaks::add(const Break& next) {
+  entries_.push_back(next);
+  if (entries_.size() <= kMostEntries) return;
+  entries_.erase(std::ranges::find_if(entries_, [&](const Break& each) {
+    return std::ranges::count(entries_, each.kind, &Break::kind) > 1;
+  }));
+}
+
+void Breaks::note_fork(Timeline recorded_before, Lsn fork) {
+  for (Break& each : entries_) {
+    if (!each.fork && each.timeline.number > recorded_before.number) each.fork = fork;
+  }
+}
+
+Break Breaks::newest_of(Kinds kinds) const {
+  for (const Break& each : std::views::reverse(entries_)) {
+    if (is_one_of(each, kinds)) return each;
+  }
+  return {};
+}
+
+Break Breaks::last_cut() const { return newest_of({kLoss, kAbandonment, kRollback, kRestore}); }
+
+Break Breaks::last_loss() const { return newest_of(kLosses); }
+
+Break Breaks::last_rollback() const { return newest_of({kRollback, kRestore, kUndoneRollback}); }
+
+Break Breaks::last_restore() const { return newest_of({kRestore, kUndoneRollback}); }
+
+std::uint64_t Breaks::count_losses(std::uint64_t after, std::uint64_t until) const {
+  return static_cast<std::uint64_t>(std::ranges::count_if(entries_, [&](const Break& each) {
+    return is_one_of(each, kLosses) && after < each.timeline.number && each.timeline.number <= until;
+  }));
+}
+
+bool Breaks::left_unread(Timeline shared, Timeline last) const {
+  bool was_lost = false;
+  bool was_read = false;
+  for (const Break& each : entries_) {
+    if (!is_one_of(each, kLosses) || each.timeline.number <= shared.number) continue;
+    if (!each.all_read_of) return true;
+    was_lost = true;
+    was_read = was_read || may_be(*each.all_read_of, last);
+  }
+  return was_lost && !was_read;
+}
+
+}  // namespace tideline
