@@ -122,6 +122,9 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [A grace before expiry](grace-before-expiry.md) | Why a copy of whole disks cannot be detected, and what limits the harm |
 | [A backup's pace](backup-pace.md) | To back up on a standby, and give way on a primary |
 | [A sorted restore](sorted-restore.md) | To replay by page, not through the cache |
+| [The rollback's fence](rollback-fence.md) | Why a standby serves only with its primary's permission |
+| [Leaps that suffice](leaps-that-suffice.md) | Why a sequence may wait for the archive, and which ones leap by 2^40 |
+| [The list of breaks](list-of-breaks.md) | How the record lists losses and rollbacks, and where a timeline's number passed for its identity |
 | [Rollback as a rewind](rollback-as-a-rewind.md) | That a standby stages the old pages, and one swap of the record decides |
 | [Frames and runs](frames-and-runs.md) | Any page of any moment by ranged reads, and no light backups |
 | [The archive beside runs](archive-beside-runs.md) | Why runs starved the archive and backups, and what they cost |

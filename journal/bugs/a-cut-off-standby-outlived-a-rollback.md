@@ -18,5 +18,5 @@ Asking only those that served then missed one that started during the command, a
 
 **Cost.** Three more rounds of questions. A member that freezes or stops during the preparation now fails the rollback, which changes nothing.
 
-**What stays.** A standby can be cut off just after that last look. Or it starts during the command, and a firewall then refuses its connections. It then answers from what it has, as any standby does that is cut off, and `status` names it.
-No test shows that. Each case must fall between two steps of a running command, and none was written.
+**What stayed in 0.6.0.** A standby could be cut off just after that last look. Or it started during the command, and a firewall then refused its connections.
+[0.7.0 closes every standby before the decision](../rollback-fence.md), which also replaces the sibling's fence.

@@ -18,6 +18,8 @@
 
 **Fix.** With that flag a rollback skips one timeline's number, as a failed election does. So it no longer follows any log directly. The test is `test_so_it_does_after_a_rollback_that_accepted_the_loss`.
 
+Since 0.7.0 [the list of breaks](../list-of-breaks.md) says what was unread, and a number is skipped only while 0.6.0 may run.
+
 **Not chosen.** A new field in the shard's record, which 0.5.0 would drop. Reading the log after every rollback, which would slow the usual one.
 
 **Cost.** After such a rollback each other node reads the log that it gives up. If that timeline is later lost as a whole, sequences leap once more.

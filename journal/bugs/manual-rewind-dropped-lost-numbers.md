@@ -10,4 +10,4 @@
 
 **Test.** `test_a_rewind_of_a_stopped_node_keeps_those_numbers`.
 
-**Cost.** None. A primary forgets them once the move is on its own disk, since it may have no standby yet. If a failover discards that move before a standby has it, only the leap is left.
+**Cost.** None. In 0.6.0 a primary forgot them once the move was on its own disk, so a failover could discard the move and leave only the leap. It now keeps them until the move is saved. `Sequences.PassTheNumbersOfLostLogThoughAFailoverUndoesTheMove` shows that.

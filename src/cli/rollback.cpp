@@ -101,7 +101,8 @@ void describe_numbers(const Json& summary) {
       summary.at("numbers_unnamed"))
     fmt::print("Sequences leap, since the numbers that they gave could not all be read.\n");
   if (summary.at("log_unread") || summary.at("numbers_unnamed"))
-    fmt::print("One that went further than its leap needs setval before clients write.\n");
+    fmt::print(
+        "One that went beyond its leap may give numbers of the lost log again; move it on with setval.\n");
   if (summary.at("sequences").empty()) return;
   Table table({"SEQUENCE", "LOWEST", "HIGHEST"});
   for (const Json& each : summary.at("sequences"))

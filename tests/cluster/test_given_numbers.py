@@ -23,11 +23,12 @@ def test_a_rollback_finds_the_numbers_in_the_log_of_0_4_0(sample):
     shard = old.install()
     shutil.rmtree(shard.dir / "n1")
     shard.run("restore", "--to-name", "good", "--into", shard.dir / "n1")
-    said = shard.run("rollback", "n1", "--yes").stdout
+    assert "does not say which" in shard.refusal("rollback", "n1", "--yes")
+    assert "setval" in shard.run("rollback", "n1", "--yes", "--accept-data-loss").stdout
     shard.run("cluster", "start", "n1")
     shard.primary()
-    again = {name for name, numbers in draw(shard).items() if set(numbers) & set(old.noted[name])}
-    assert again == ({"altered"} if "setval" in said else set())
+    for name, numbers in draw(shard).items():
+        assert min(numbers) > max(old.noted[name]), name
 
 
 def test_a_sequence_that_came_and_went_raises_no_false_alarm(steady_shard):

@@ -4,25 +4,7 @@ from harness import STEADY
 from known_issues import known_issue, shows_the_bug
 from unarchived_writes import write_without_n3_and_crash
 
-from tests.cluster.test_log_of_the_last_release import DRAW, roll_back
 from tests.cluster.test_slots import create_slot
-
-
-@known_issue("the log of 0.4.0 does not name the numbers of a sequence that was altered in it")
-def test_a_rollback_passes_the_numbers_of_a_sequence_that_0_4_0_altered(sample):
-    def recipe(shard):
-        shard.sql("CREATE SEQUENCE ids")
-        shard.run("restore-point", "good")
-        shard.sql("ALTER SEQUENCE ids INCREMENT 2")
-        return shard.sql(DRAW)
-
-    old = sample("0.4.0", recipe, settings=[STEADY])
-    shard = old.start()
-    shard.await_archive()
-    roll_back(shard)
-    again = set(map(tuple, old.noted)).intersection(shard.sql(DRAW))
-    with shows_the_bug():
-        assert len(again) == 0
 
 
 @known_issue("0.5.0 names a slot only in its log")

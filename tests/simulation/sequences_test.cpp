@@ -86,17 +86,18 @@ TEST(Sequences, PassTheNumbersOfLostLogThoughAFailoverUndoesTheMove) {
     const std::int64_t given = number_in(script.sql("SELECT nextval('s')"));
     go_on_with_n3_and_a_new_n2(script);
 
-    // It wins before it has followed anyone, and fails while the move is on its disk alone.
+    // It is rewound, wins before it could hand its numbers over, and fails while the move is on its disk
+    // alone.
     set_paused(true);
-    Script::power_off(script.node("n3"));
+    script.faults.set_trap("follow.before_stream", [&](Host&) { Script::power_off(script.node("n3")); });
     script.faults.set_trap("promotion.before_bootstrap", [&](Host&) { script.isolate(returning, 10s); });
     script.faults.set_trap("promotion.writable", [&](Host&) {
       pass(2s);
       Script::power_off(returning);
     });
     script.start(returning);
-    script.await("n1 has read its log", [&] { return returning.status->reason.contains("paused"); });
-    returning.launch([](Node& node) { (void)node.failover(std::nullopt, {}); });
+    script.await("n1 has lost its primary", [&] { return returning.status->reason.contains("paused"); });
+    (void)script.command("failover", returning, [](Node& node) { return node.failover(std::nullopt, {}); });
     script.await("n1 has failed", [&] { return !returning.up(); });
     script.start(script.node("n3"));
     set_paused(false);

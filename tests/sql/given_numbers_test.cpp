@@ -57,10 +57,10 @@ TEST_F(GivenNumbersTest, OnlyASequenceWhoseColumnsTakeAnyBigintLeapsFar) {
       "                    c bigint DEFAULT nextval('shifted') * 10000000)");
   tideline::must(leap_past_lost_numbers(*node.database, 2, true, 0));
   for (const char* name : {"plain_id_seq", "plain_other_seq"})
-    EXPECT_EQ(run(fmt::format("SELECT nextval('{}')", name)), "1099511627778") << name;
+    expect({{fmt::format("SELECT nextval('{}')", name), "1099511627778"}});
   for (const char* name :
        {"plain_small_seq", "parent_id_seq", "checked_id_seq", "parted_id_seq", "loose", "shared", "shifted"})
-    EXPECT_EQ(run(fmt::format("SELECT nextval('{}')", name)), "10000002") << name;
+    expect({{fmt::format("SELECT nextval('{}')", name), "10000002"}});
 }
 
 TEST_F(GivenNumbersTest, EachSequenceGoesOnInItsOwnSteps) {
