@@ -39,6 +39,8 @@ def last_lines(log: Path, count: int = 3) -> list[str]:
 
 
 class Drill:
+    checks: tuple[str, ...] = CHECKS
+
     def __init__(self, args: argparse.Namespace, screen: Screen) -> None:
         self.args, self.screen = args, screen
         self.shard: Shard = Tideline(args, args.repo_dir) if args.system == "tideline" else Postgres(args)
@@ -67,11 +69,10 @@ class Drill:
         self.primary = self.shard.conninfo(self.shard.primary())
         self.heartbeats.append(Heartbeat(self.primary))
 
-    def start_load(self, seconds: int, rate: int = 0) -> Load:
+    def start_load(self, seconds: int, rate: int = 0, *flags: str) -> Load:
         if uses_generator(self.args):
-            self.loads.append(
-                Generator(self.args, " ".join([self.primary, self.shard.all_hosts()]), seconds, rate)
-            )
+            conninfo = " ".join([self.primary, self.shard.all_hosts()])
+            self.loads.append(Generator(self.args, conninfo, seconds, rate, *flags))
         else:
             self.loads.append(Pgbench(self.args, self.primary, seconds, rate))
         return self.loads[-1]
@@ -107,9 +108,12 @@ class Drill:
             stopped.set()
             watcher.join()
 
+    def fill(self, conninfo: str) -> None:
+        fill(self.args, conninfo)
+
     def start_shard(self) -> None:
         self.screen.step(f"Starting a primary and {self.args.standbys} standbys, and loading accounts")
-        self.shard.up(lambda conninfo: fill(self.args, conninfo))
+        self.shard.up(self.fill)
         self.find_primary()
         self.await_standbys()
         self.screen.done(f"{count(self.primary, 'accounts'):,} accounts")
@@ -128,6 +132,7 @@ class Drill:
         began, spent = time.time(), tools.processor_s(process_tree(pid))
         time.sleep(self.args.seconds * 0.9)
         ended, spent = time.time(), tools.processor_s(process_tree(pid)) - spent
+        self.spans["top"] = (began, ended)
         lag = round(max(map(lag_s, self.conninfos())), 1)
         load.finish()
         top = self.result["top"] = load.window() | {
@@ -139,14 +144,20 @@ class Drill:
         self.result["rate"] = self.args.rate or max(1, int(self.args.share * top["tps"]))
         self.screen.done(f"{top['tps']:,} a second")
 
+    def take_backup(self) -> None:
+        self.shard.backup()
+
     def back_up(self) -> None:
         self.screen.step(f"Holding {self.result['rate']:,} a second, then taking a full backup")
-        self.hold_rate(3 * self.args.limit + int(self.args.down_s))
+        self.hold_rate(self.args.seconds + 3 * self.args.limit + int(self.args.down_s))
         time.sleep(3)
         with self.watching_lag():
             self.timed("quiet", lambda: time.sleep(self.args.seconds))
-            self.screen.done(f"complete in {self.timed('backup', self.shard.backup)} s")
+            self.screen.done(f"complete in {self.timed('backup', self.take_backup)} s")
         time.sleep(2)
+
+    def standbys_frozen(self) -> None:
+        pass
 
     def lose_primary(self) -> str:
         """Freezes the standbys, lets the primary run ahead with a batch job, and kills it."""
@@ -159,7 +170,8 @@ class Drill:
             frozen_at = time.time()
             signal_all(frozen, signal.SIGSTOP)
             job = start_batch_job(self.primary, self.args.diverge_rows)
-            time.sleep(self.args.diverge_s)
+            self.standbys_frozen()
+            time.sleep(max(0, frozen_at + self.args.diverge_s - time.time()))
             signal_all(process_tree(doomed), signal.SIGKILL)
         finally:
             signal_all(frozen, signal.SIGCONT)
@@ -221,8 +233,10 @@ class Drill:
         self.heartbeats[-1].stop()
         nodes = self.conninfos()
         acknowledged = sum(load.acknowledged for load in self.loads)
-        self.counts = set(map(count, nodes))
-        self.result["invariants_hold"] = all(invariants_hold(self.args, node) for node in nodes)
+        with ThreadPoolExecutor() as pool:
+            verdicts = pool.map(lambda node: invariants_hold(self.args, node), nodes)
+            self.counts = set(pool.map(count, nodes))
+            self.result["invariants_hold"] = all(verdicts)
         self.result["nothing_lost"] = len(self.counts) == 1 and min(self.counts) >= acknowledged
         sound = bool(self.result["invariants_hold"] and self.result["nothing_lost"])
         self.screen.done(
@@ -303,7 +317,7 @@ class Drill:
         except Exception as error:
             self.note_failure(error)
         self.stop_clients()
-        if not passed(self.result):
+        if not passed(self.result, self.checks):
             self.result["logs"] = str(tools.keep_logs(self.args.dir))
         self.summarise()
         return self.result
@@ -340,8 +354,8 @@ def run(args: argparse.Namespace, screen: Screen) -> Result:
         return rig.run()
 
 
-def passed(result: Result) -> bool:
-    sound = all(result.get(check) for check in CHECKS) and result.get("same_pages") is not False
+def passed(result: Result, checks: tuple[str, ...] = CHECKS) -> bool:
+    sound = all(result.get(check) for check in checks) and result.get("same_pages") is not False
     return sound and "failed" not in result
 
 

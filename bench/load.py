@@ -9,6 +9,7 @@ import subprocess
 import tempfile
 import threading
 import time
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import accumulate
@@ -43,7 +44,8 @@ class Load:
 
     def __init__(self, command: list[str]) -> None:
         self.command, self.latest, self.complaint = command, "", ""
-        self.samples: list[Sample] = []
+        self.samples: list[Sample] = []  # In the order of their times.
+        self.so_far = 0  # The acknowledgements, for a program that tells them while it runs.
         self.began = self.ended = time.time()
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         self.listener = threading.Thread(target=self.listen, daemon=True)
@@ -72,9 +74,9 @@ class Load:
     def window(self, start: float = 0, end: float = float("inf")) -> dict[str, float]:
         """Figures for the transactions that were acknowledged between two times. Read it after the run."""
         waits: Counter[float] = Counter()
-        for sample in self.samples:
-            if start <= sample.at < end:
-                waits[sample.wait_ms] += sample.transactions
+        first, last = (bisect_left(self.samples, at, key=lambda sample: sample.at) for at in (start, end))
+        for sample in self.samples[first:last]:
+            waits[sample.wait_ms] += sample.transactions
         seconds = max(min(end, self.ended) - max(start, self.began), 1e-3)
         figures = {"acknowledged": waits.total(), "tps": round(waits.total() / seconds)}
         return figures | {name: percentile(waits, share) for name, share in PERCENTILES.items()}
@@ -110,7 +112,7 @@ class Pgbench(Load):
                 self.complaint = self.complaint or line.strip()
         self.latest = ""
         with self.logs:
-            self.samples = list(self.read_logs())
+            self.samples = sorted(self.read_logs())
         if self.samples:
             self.began, self.ended = min(self.samples).at, max(self.samples).at
 
@@ -144,6 +146,7 @@ class Generator(Load):
                 self.started.set()
             elif line["event"] == "interval":
                 self.ended = line["time"]
+                self.so_far += line["acknowledged"]
                 self.samples += [
                     Sample(self.ended - line["seconds"] / 2, *each) for each in line["histogram"]
                 ]

@@ -18,7 +18,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import drill
-import rig
+import one_machine
 import tools
 from backup import minio
 from screen import Screen
@@ -115,7 +115,7 @@ def read_from_copy(
 
 
 def main() -> int:
-    parser = rig.make_parser(__doc__)
+    parser = one_machine.make_parser(__doc__)
     parser.set_defaults(standbys=0)
     args = parser.parse_args()
     folder, args.dir = args.dir, args.dir / "nodes"

@@ -10,6 +10,7 @@ from workload import WORKLOADS
 
 LOAD = {"workload": WORKLOADS / "receipts", "rate": 40_000, "clients": 256, "threads": 8}
 CORES = 16
+SPACE_GB = 60
 LOG_BYTES_A_RECEIPT = 7500
 
 
@@ -17,7 +18,6 @@ LOG_BYTES_A_RECEIPT = 7500
 class Variant:
     title: str
     settings: dict[str, Any] = field(default_factory=dict)
-    space_gb: int = 60
 
 
 VARIANTS = {
@@ -28,11 +28,6 @@ VARIANTS = {
     ),
     "away_60": Variant("the old primary away for 60 s", {"down_s": 60}),
     "away_300": Variant("the old primary away for 300 s", {"down_s": 300, "limit": 600}),
-    "large": Variant(
-        "at peak, three nodes of 20 GB with a tenth of that in cache",
-        {"standbys": 2, "cache_mb": 2048, "var": ["accounts=80000000"], "seconds": 5},
-        space_gb=110,
-    ),
 }
 
 
@@ -40,11 +35,11 @@ def free_bytes(folder: Path) -> int:
     return shutil.disk_usage(folder.parent).free
 
 
-def lacks(variant: Variant, folder: Path) -> str:
-    """What this machine would need to run it, or nothing."""
-    if tools.cores() >= CORES and free_bytes(folder) >= variant.space_gb * 10**9:
+def lacks(folder: Path) -> str:
+    """What this machine would need to run them, or nothing."""
+    if tools.cores() >= CORES and free_bytes(folder) >= SPACE_GB * 10**9:
         return ""
-    return f"{CORES} cores, and {variant.space_gb} GB free in {folder.parent}"
+    return f"{CORES} cores, and {SPACE_GB} GB free in {folder.parent}"
 
 
 def rate_that_fits(folder: Path, down_s: float) -> int:

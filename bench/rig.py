@@ -1,270 +1,319 @@
 #!/usr/bin/env python3
-"""The peak drill on one large machine, with no disk shared between nodes.
+"""The rigs: `full-size`, `rows` and `drill`. Each has its own --help, and a quick form with --small.
 
-The `memory` rig keeps every node and the repository in memory. The `disk` rig gives the machine's disk to n1
-alone, which leads through the backup, is lost, and rejoins. Prints one JSON object, and then a line with the
-main figures. $TIDELINE_BIN names a folder with another build's programs.
+Prints one JSON object, and then the main figures as lines.
+$TIDELINE_BIN names a folder with another build's programs.
 """
 
 import argparse
 import json
-import os
-import re
-import shutil
-import signal
+import subprocess
 import sys
-import threading
 import time
-from collections import Counter
-from collections.abc import Callable
-from contextlib import suppress
-from datetime import datetime
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any
 
 import drill
+import one_machine
+import rig_report
 import tools
+import yardstick
+from disk_account import Trace
+from load import Load
+from meters import finish_times
 from screen import Result, Screen
-
-SPARE_MEMORY = 2**30
-SHARE_FOR_CHECKS = 5  # With less than this part of the memory free, pages are compared without load.
-SIZE = "accounts=2000000"
-FOLDER = f"tideline-rig-{os.getpid()}"
-FILE_KINDS = {".pages": "pages", ".kept": "kept", ".log": "log", ".retired": "spare"}
-LOG_LINE = re.compile(r'time=(\S+) level=(\w+) event=(\S+) message="?(.*?)"?$')
-# For the last line: each figure's place in the result.
-MAIN_FIGURES = {
-    "top": "top.tps",
-    "rate": "rate",
-    "quiet": "quiet.tps",
-    "backup": "backup.tps",
-    "rejoin": "rejoin.tps",
-    "p99_quiet": "quiet.p99_ms",
-    "p99_backup": "backup.p99_ms",
-    "p99_rejoin": "rejoin.p99_ms",
-    "outage_s": "write_outage_s",
-    "rejoin_s": "rejoin.seconds",
-    "backup_s": "backup.seconds",
-    "compare_s": "compare_s",
-    "compare_loaded_s": "compare_loaded_s",
-    "rejoin_by": "rejoin_detail.method",
-    "primary_us": "top.primary_cpu_us",
-    "machine_us": "a_payment.machine_us",
-    "disk_kb": "a_payment.kb",
-    "transfers": "a_payment.transfers",
-    "free_gib": "least_free_gib",
-    "node_mib": "most_node_mib",
-    "stolen_percent": "stolen_percent",
-    "unplanned_primaries": "unplanned_primaries",
-    "logs": "logs",
-}
+from shards import sql
+from workload import fill_aged_rows
 
 
-class Event(NamedTuple):
-    at_s: float
-    node: str
-    level: str
-    kind: str
-    message: str
+class Rig(one_machine.OneMachine):
+    defaults: dict[str, Any] = {}
+    small: dict[str, Any] = {}
 
-    def is_election(self) -> bool:
-        return self.kind == "role.changed" and "-> primary" in self.message
-
-    def describe(self) -> str:
-        return f"{self.node} at {self.at_s} s: {self.message}"
-
-
-def on_stop_signals(handler: Callable[[int, object], None]) -> None:
-    for number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(number, handler)
-
-
-def fail_by_signal(number: int, _: object) -> None:
-    on_stop_signals(lambda *_: None)
-    raise RuntimeError(f"stopped by {signal.Signals(number).name}")
-
-
-def gib_in_files(folder: Path) -> dict[str, float]:
-    """By the kind of a node's file, or the part of the repository."""
-    sizes: Counter[str] = Counter()
-    for parent, _, names in os.walk(folder):
-        inside = Path(parent).relative_to(folder).parts
-        part = "/".join(inside[inside.index("repo") :][:2]) if "repo" in inside else ""
-        for path in (Path(parent, name) for name in names):
-            with suppress(FileNotFoundError):
-                sizes[part or FILE_KINDS.get(path.suffix, "other")] += path.stat().st_blocks * 512
-    return {kind: round(size / 2**30, 1) for kind, size in sizes.most_common() if size >= 2**26}
-
-
-def events_in(folder: Path, start: float, end: float) -> list[Event]:
-    """What the nodes logged between two times, in order."""
-    events = []
-    for log in folder.glob("n*.log"):
-        for line in filter(None, map(LOG_LINE.match, log.read_text(errors="replace").splitlines())):
-            if start <= (at := datetime.fromisoformat(line[1]).timestamp()) < end:
-                events.append(Event(round(at - start, 1), log.stem, line[2], line[3], line[4]))
-    return sorted(events)
-
-
-def processor_ticks() -> tuple[int, int]:
-    """Those that a virtual machine's host withheld, and all."""
-    ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
-    return ticks[-1], sum(ticks)
-
-
-class Rig(drill.Drill):
-    """Also counts what the whole machine spends, so nothing else may run on it."""
+    @staticmethod
+    def add_options(parser: argparse.ArgumentParser) -> None:
+        add = parser.add_argument
+        add("--on-disk", choices=one_machine.DISK_NODES, default="primary", help="the node that has the disk")
+        add(
+            "--disk-dir",
+            type=Path,
+            default=tools.SCRATCH / one_machine.FOLDER,
+            help="a new folder on that disk",
+        )
+        add(
+            "--archive-s",
+            type=float,
+            default=20,
+            help="how long archived log stays, until a restore needs it",
+        )
+        add("--accounts", type=int, help="a million make 2.6 GB, or 0.8 GB of aged rows")
+        add("--small", action="store_true", help="a trial of the rig itself, which measures nothing")
+        add("--fio-mib", type=int, default=24 << 10, help="the size of fio's file of pages")
+        add("--fio-s", type=int, default=30, help="how long fio measures the disk afterwards")
 
     def __init__(self, args: argparse.Namespace, screen: Screen) -> None:
         super().__init__(args, screen)
-        self.costs: dict[str, tools.Spent] = {}
-        self.result |= {"rig": args.rig, "program": shutil.which("tideline")}
-        self.result["least_free_gib"] = tools.available_memory() >> 30
-        self.result["files_then_gib"] = {}
-        self.node_mib: list[tuple[float, str, int]] = []  # When, which node, and its memory.
-        self.loaded_at = self.stopped_at = float("inf")
-        self.first_ticks = processor_ticks()
-        self.planned_elections: list[tuple[float, float]] = []
+        self.measured: dict[str, Load] = {}  # The load of each phase that is reported.
+        self.traces: dict[str, Trace] = {}
 
-    def start_shard(self) -> None:
-        super().start_shard()
-        self.loaded_at = time.time()
-
-    def lose_primary(self) -> str:
-        lost = super().lose_primary()
-        self.planned_elections.append((self.spans["frozen"][0], time.time()))
-        return lost
-
-    def timed(self, name: str, work: Callable[[], object]) -> float:
-        before = tools.machine_spent()
-        seconds = super().timed(name, work)
-        self.costs[name] = tools.machine_spent().since(before)
-        return seconds
-
-    def has_room_for_load(self) -> bool:
-        """The archive keeps all log, which at peak is a GiB in three seconds."""
-        return tools.available_memory() >> 20 > tools.memory_mb() // SHARE_FOR_CHECKS
-
-    def sample_nodes(self) -> None:
-        for file in self.args.dir.glob("shard/n*.pid"):
-            with suppress(OSError, IndexError):
-                mib = tools.resident_memory(int(file.read_text().split()[0])) >> 20
-                self.node_mib.append((time.time(), file.stem, mib))
-
-    def note_memory(self) -> None:
-        """Each node's most, in each phase and in the whole run."""
-        phases = self.result["node_mib"] = {}
-        for phase, (start, end) in (self.spans | {"all": (0.0, float("inf"))}).items():
-            samples = sorted((node, mib) for at, node, mib in self.node_mib if start <= at <= end)
-            phases[phase] = dict(samples)
-        self.result["most_node_mib"] = max(phases["all"].values(), default=None)
-
-    def watch_memory(self) -> None:
-        """Files in memory cannot be paged out, so this ends the run before the kernel ends some process."""
-        while (available := tools.available_memory()) > SPARE_MEMORY:
-            self.sample_nodes()
-            if available >> 30 < self.result["least_free_gib"]:
-                self.result["least_free_gib"] = available >> 30
-                self.result["files_then_gib"] = gib_in_files(self.args.dir)
-            time.sleep(0.2)
-        self.result["least_free_gib"] = 0
-        held = ", ".join(f"{kind} {gib}" for kind, gib in self.result["files_then_gib"].items())
-        self.result.setdefault("failed", f"the machine is out of memory; GiB in files: {held}")
-        os.kill(os.getpid(), signal.SIGTERM)
-
-    def stop_shard(self) -> None:
-        """The restored node needs their memory."""
-        self.stopped_at = time.time()
-        super().stop_shard()
-        for node in self.args.dir.glob("shard/n[0-9]"):
-            shutil.rmtree(node)
-
-    def stop_clients(self) -> None:
-        on_stop_signals(lambda *_: None)  # Nothing may interrupt the report, or giving the memory back.
-        super().stop_clients()
-
-    def note_troubles(self) -> None:
-        """What may explain a bad run."""
-        events = events_in(self.args.dir / "shard", self.loaded_at, self.stopped_at)
-        elected = list(filter(Event.is_election, events))
-        planned = sum(
-            any(map(Event.is_election, events_in(self.args.dir / "shard", *span)))
-            for span in self.planned_elections
-        )
-        self.result["new_primaries"] = [each.describe() for each in elected]
-        if len(elected) > planned:
-            self.result["unplanned_primaries"] = len(elected) - planned
-            self.result["logs"] = self.result.get("logs") or str(tools.keep_logs(self.args.dir))
-        warnings = self.result["warnings"] = {}
-        for each in events:
-            if each.level != "info" or each.kind == "flow.limited":
-                warnings.setdefault(each.kind, {"times": 0, "first": each.describe()})["times"] += 1
-        self.result["began_s"] = {
-            name: round(span[0] - self.loaded_at, 1) for name, span in self.spans.items()
-        }
-        stolen, ticks = (now - then for now, then in zip(processor_ticks(), self.first_ticks, strict=True))
-        self.result["stolen_percent"] = round(100 * stolen / max(1, ticks), 1)
+    def describe(self, phase: str) -> Result:
+        start, end = self.spans[phase]
+        seen: Result = {"seconds": round(end - start, 1), "finished_s": finish_times(self.meters, start, end)}
+        if phase in self.measured:
+            seen |= self.measured[phase].spans(start, end)
+            seen["a_payment"] = {name: it.costs(start, end, seen["tps"]) for name, it in self.meters.items()}
+        return seen | {"busy": {name: it.occupation(start, end) for name, it in self.meters.items()}}
 
     def summarise(self) -> None:
         super().summarise()
-        self.note_troubles()
-        self.note_memory()
-        on_disk = self.args.rig == "disk"
-        if paid := self.result.get("quiet", {}).get("acknowledged"):
-            cost = self.costs["quiet"]
-            each = self.result["a_payment"] = {"machine_us": round(cost.processor_s * 1e6 / paid, 1)}
-            if on_disk:
-                each |= {
-                    "kb": round(cost.bytes / 1e3 / paid, 1),
-                    "transfers": round(cost.transfers / paid, 2),
-                }
-        if on_disk and "rejoin" in self.costs:
-            self.result["rejoin_disk_gb"] = round(self.costs["rejoin"].bytes / 1e9, 1)
-
-    def run(self) -> Result:
-        on_stop_signals(fail_by_signal)
-        threading.Thread(target=self.watch_memory, daemon=True).start()
-        return super().run()
+        self.result["phases"] = {phase: self.describe(phase) for phase in self.spans if phase != "frozen"}
 
 
-def last_line(result: Result) -> str:
-    """Leaves out the figures that the run did not reach."""
-    words = [f"rig={result['rig']}"]
-    for name, place in MAIN_FIGURES.items():
-        group, _, field = place.rpartition(".")
-        if (value := ((result.get(group) or {}) if group else result).get(field)) is not None:
-            words.append(f"{name}={value}")
-    wrong = [check for check in (*drill.CHECKS, "same_pages") if result.get(check) is False]
-    reasons = [f"not {check}" for check in wrong] + result.get("failed", "").splitlines()[:1]
-    return " ".join([*words, "passed" if drill.passed(result) else f"FAILED: {'; '.join(reasons)[:300]}"])
+class OneDisk(Rig):
+    """A primary and one standby under a steady load."""
+
+    checks = ("invariants_hold", "nothing_lost", "same_pages")
+    TRACE_START_S = 2  # `perf` takes a moment to begin.
+
+    @staticmethod
+    def add_options(parser: argparse.ArgumentParser) -> None:
+        Rig.add_options(parser)
+        parser.add_argument(
+            "--account", action="store_true", help="trace each transfer to its cause, as root"
+        )
+
+    def start_trace(self, phase: str) -> None:
+        if self.args.account:
+            record = self.args.dir / f"{len(self.traces)}.perf"
+            self.traces[phase] = Trace(self.data_dir(self.disk_node), record)
+        time.sleep(self.TRACE_START_S)
+
+    def note_phase(self, phase: str, began: float) -> None:
+        self.spans[phase], self.measured[phase] = (began, time.time()), self.loads[-1]
+        if self.loads[-1].process.poll() is not None:
+            self.loads[-1].finish()
+        if phase in self.traces:
+            self.traces[phase].stop()
+        node = self.shard.status(self.disk_node or "n1")
+        self.result.setdefault("data_gb", {})[phase] = round(node["data_bytes"] / 1e9, 2)
+
+    def measure(self, phase: str, seconds: float) -> None:
+        began = time.time()
+        time.sleep(seconds)
+        self.note_phase(phase, began)
+
+    def pay(self, payments: float, least_s: float) -> None:
+        load, until = self.loads[-1], time.time() + least_s
+        goal = load.so_far + payments
+        while load.process.poll() is None and (load.so_far < goal or time.time() < until):
+            time.sleep(0.1)
+
+    def account(self) -> None:
+        tables = sql(self.primary, "SELECT relfilenode, relname FROM pg_class WHERE relkind = 'r'") or ""
+        names = {int(serial): name for serial, name in (row.split("|") for row in tables.splitlines())}
+        for phase, trace in self.traces.items():
+            paid = self.measured[phase].window(*self.spans[phase])["acknowledged"]
+            self.result.setdefault("accounts", {})[phase] = trace.account(
+                *self.spans[phase], int(paid), names
+            )
+
+    def check(self) -> None:
+        """The last load checks its own payments meanwhile."""
+        self.screen.step("Checking every node's books, and comparing their pages")
+        self.result["room_gb"] = round(tools.bytes_in_files(self.data_dir(self.disk_node or "n1")) / 1e9, 1)
+        self.ended = time.time()
+        with ThreadPoolExecutor() as pool:
+            same, account = pool.submit(self.same_pages), pool.submit(self.account)
+            self.loads[-1].stop()
+            self.check_books()
+            self.result["same_pages"] = same.result()
+            account.result()
+        self.result["check_s"] = round(time.time() - self.ended)
+
+    def stop_clients(self) -> None:
+        super().stop_clients()
+        for trace in self.traces.values():
+            trace.stop()
 
 
-def make_parser(description: str | None) -> argparse.ArgumentParser:
-    parser = drill.make_parser(description)
-    parser.set_defaults(system="tideline", dir=Path("/dev/shm", FOLDER), cache_mb=1024, clients=64)
-    parser.set_defaults(load_flags="-b8 --scram-iterations=1", warm_s=8, seconds=12, limit=90)
-    return parser
+class FullSize(OneDisk):
+    """20 GB with a tenth of it cached, and receipts from the clients: flat out, and then at a fixed rate."""
+
+    defaults = {"accounts": 7_700_000, "cache_mb": 2048, "standbys": 1, "clients": 128, "limit": 300}
+    defaults |= {"rest_s": 15, "warm_s": 45, "top_s": 15, "settle_s": 20, "seconds": 40, "rate": 40_000}
+    defaults |= {"load_flags": "-b8 --scram-iterations=1 --receipts=client"}
+    small = {"rest_s": 0, "top_s": 2, "settle_s": 1}
+
+    @staticmethod
+    def add_options(parser: argparse.ArgumentParser) -> None:
+        OneDisk.add_options(parser)
+        add = parser.add_argument
+        add("--rest-s", type=int, help="the pause after loading")
+        add("--top-s", type=int, help="how long the top rate is counted, after --warm-s")
+        add("--settle-s", type=int, help="how long --rate is offered before --seconds are counted")
+
+    def back_up_on_standby(self) -> None:
+        """For as long as the other phases, since only its rate matters."""
+        command = [
+            "tideline",
+            "backup",
+            "create",
+            "--from=n2",
+            "--max-rate=300MB/s",
+            f"--dir={self.shard.dir}",
+        ]
+        with subprocess.Popen(
+            command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
+        ) as backup:
+            self.measure("backup", self.args.seconds)
+            if backup.poll():
+                raise subprocess.CalledProcessError(
+                    backup.returncode, command, stderr=backup.communicate()[1]
+                )
+            subprocess.run(["tideline", "backup", "cancel", f"--dir={self.shard.dir}"], capture_output=True)
+        left = self.meters["n2"].metrics.values("copy_left_bytes.backup", *self.spans["backup"]) or [0]
+        self.result["backup_mb_s"] = round((max(left) - left[-1]) / 1e6 / self.args.seconds)
+
+    def take_steps(self) -> None:
+        args = self.args
+        self.start_shard()
+        time.sleep(args.rest_s)
+        self.screen.step(f"Paying flat out from {args.clients} clients")
+        self.start_load(0, 0, "--no-check")  # A search for its keys would empty the cache.
+        self.measure("first", args.warm_s)
+        self.measure("top", args.top_s)
+        self.loads[-1].stop()
+        self.screen.step(f"Offering {args.rate:,} a second")
+        self.result["rate"] = args.rate
+        self.start_load(0, args.rate)
+        time.sleep(max(0, args.settle_s - self.TRACE_START_S))
+        self.start_trace("peak")
+        with self.watching_lag():
+            self.measure("peak", args.seconds)
+            if args.on_disk == "standby":
+                self.back_up_on_standby()
+        self.check()
 
 
-def parse_with_rig(parser: argparse.ArgumentParser) -> tuple[argparse.Namespace, list[Path]]:
-    """Also gives the folders that the rig needs on the disk."""
-    parser.add_argument("rig", choices=["memory", "disk"])
-    parser.add_argument("--disk-dir", type=Path, default=tools.SCRATCH / FOLDER, help="a new folder for n1")
-    args = parser.parse_args()
-    args.var = args.var or [SIZE]
-    folders = [args.disk_dir] if args.rig == "disk" else []
-    args.set += [f"n1.data_dir={folder.resolve() / 'n1'}" for folder in folders]
-    return args, folders
+class Rows(OneDisk):
+    """Aged rows without receipts, flat out, with a sixteenth of them cached and then a thirty-second."""
+
+    defaults = {"accounts": 8_000_000, "cache_mb": 2048, "standbys": 1, "clients": 128, "limit": 300}
+    defaults |= {"seconds": 30, "load_flags": "-b8 --scram-iterations=1 --receipts=none"}
+    small = {"turnovers": 0.02, "rate": 0}
+
+    BYTES_A_PAYMENT = 200  # By which the rows grow.
+    CACHE_BYTES_A_PAYMENT = 440  # The memory for edits turns over once in a payment for each so many.
+    LEAST_CACHE_MB = 16
+
+    @staticmethod
+    def add_options(parser: argparse.ArgumentParser) -> None:
+        OneDisk.add_options(parser)
+        add = parser.add_argument
+        add("--shares", type=int, nargs="+", default=[16, 32], help="how many times the cache the rows are")
+        add("--turnovers", type=float, default=1, help="scales the payments before and in each count")
+
+    def fill_tables(self, conninfo: str) -> None:
+        fill_aged_rows(conninfo, self.args.accounts)
+
+    def restart_with_cache(self, cache_mb: int) -> None:
+        began = time.time()
+        self.shard.run("resume")
+        self.shard.down()
+        self.shard.run("cluster", "up", f"--set=cache_size={cache_mb}MiB")
+        self.keep_n1_leading()
+        self.await_standbys()
+        self.planned_elections.append((began, time.time()))
+
+    def take_steps(self) -> None:
+        self.start_shard()
+        for share in self.args.shares:
+            if self.loads:
+                self.loads[-1].stop()
+            rows = self.shard.status("n1")["data_bytes"]
+            turnover = rows / share / self.CACHE_BYTES_A_PAYMENT * self.args.turnovers
+            rows += 2.75 * turnover * self.BYTES_A_PAYMENT  # As they will be, in the middle of the count.
+            phase, cache_mb = f"1/{share}", max(self.LEAST_CACHE_MB, int(rows / share) >> 20)
+            self.screen.step(f"Paying with {cache_mb} MiB of cache")
+            self.result.setdefault("cache_mb", {})[phase] = cache_mb
+            self.restart_with_cache(cache_mb)
+            self.start_load(0, self.args.rate)
+            self.pay(2 * turnover, 0)
+            self.start_trace(phase)
+            began = time.time()
+            self.pay(1.5 * turnover, self.args.seconds)
+            self.note_phase(phase, began)
+        self.check()
 
 
-def run_and_report(args: argparse.Namespace, folders: list[Path], kind: type[Rig]) -> int:
-    tools.prepare_path()
-    with drill.new_folders(folders, args.keep), drill.prepared(args, Screen(), 0, kind) as rig:
-        result = rig.run()
+class FiveNodes(Rig):
+    """The drill on five nodes. The one with the disk leads through the backup, is lost, and rejoins."""
+
+    defaults = {"accounts": 2_000_000, "rate": 40_000, "limit": 150}
+    defaults |= {"load_flags": "-b8 --scram-iterations=1 --receipts=client"}
+    small = {"diverge_rows": 200_000, "down_s": 2}
+
+    def take_backup(self) -> None:
+        """With a node's settings the command reads standbys, as in a real shard. With --dir it would not."""
+        self.needs_archive.set()
+        command = ["tideline", "backup", "create", "--json", f"--config={self.shard.dir / 'n1.toml'}"]
+        done = subprocess.run(command, check=True, capture_output=True, text=True)
+        self.result["backup_detail"] = json.loads(done.stdout)
+
+    def find_top_rate(self) -> None:
+        super().find_top_rate()
+        self.measured["top"] = self.loads[-1]
+
+    def summarise(self) -> None:
+        drill.Drill.summarise(self)
+        for phase, load in (("quiet", 0), ("backup", 0), ("rejoin", -1)):
+            if phase in self.spans:
+                self.measured[phase] = self.steady_loads[load]
+        super().summarise()
+
+
+RIGS: dict[str, type[Rig]] = {"full-size": FullSize, "rows": Rows, "drill": FiveNodes}
+SMALL = {
+    "accounts": 20_000,
+    "cache_mb": 64,
+    "clients": 8,
+    "threads": 2,
+    "warm_s": 1,
+    "seconds": 3,
+    "rate": 500,
+}
+SMALL |= {"fio_mib": 64, "fio_s": 1}
+
+
+def parse(kind: type[Rig], words: list[str]) -> argparse.Namespace:
+    parser = one_machine.make_parser(kind.__doc__)
+    kind.add_options(parser)
+    parser.set_defaults(**kind.defaults | (SMALL | kind.small if "--small" in words else {}))
+    args = parser.parse_args(words)
+    if getattr(args, "account", False) and args.on_disk == "none":
+        parser.error("--account needs a node on the disk")
+    args.var = [f"accounts={args.accounts}", *(args.var or [])]
+    return args
+
+
+def run(name: str, kind: type[Rig], words: list[str]) -> int:
+    args = parse(kind, words)
+    with one_machine.prepared(args, kind) as rig:
+        result = {"rig": name, "accounts_loaded": args.accounts} | rig.run()
+    if args.on_disk != "none" and not one_machine.interrupted.is_set():
+        one_machine.on_stop_signals(one_machine.fail_by_signal)
+        try:
+            result["fio"] = yardstick.measure(args.disk_dir.parent, args.fio_mib, args.fio_s)
+        except (OSError, RuntimeError, subprocess.CalledProcessError) as error:
+            result.setdefault("failed", f"fio did not measure the disk: {getattr(error, 'stderr', error)}")
     print(json.dumps({key: value for key, value in result.items() if key not in ("series", "spans")}))
-    print(last_line(result))
-    return 0 if drill.passed(result) else 1
+    print("\n".join(rig_report.lines(result, kind.checks)))
+    return 0 if drill.passed(result, kind.checks) else 1
 
 
 if __name__ == "__main__":
-    sys.exit(run_and_report(*parse_with_rig(make_parser(__doc__)), Rig))
+    chooser = argparse.ArgumentParser(description=__doc__)
+    chooser.add_argument("rig", choices=RIGS)
+    chosen = chooser.parse_args(sys.argv[1:2]).rig
+    sys.exit(run(chosen, RIGS[chosen], sys.argv[2:]))

@@ -17,7 +17,9 @@ from screen import Result, Screen, table
 from workload import WORKLOADS
 
 ROLE_CHANGES = {"failover": {"rounds": 10}, "switchover": {"rounds": 5}}
-PARTS = ("drill", *peak.VARIANTS, *ROLE_CHANGES, "many_shards", "sql", "plans", "schema", "backup")
+RIGS = {"full_size": "full-size", "rows": "rows", "five_nodes": "drill"}
+RIG_CORES, RIG_MEMORY_GIB = 32, 120
+PARTS = (*RIGS, "drill", *peak.VARIANTS, *ROLE_CHANGES, "many_shards", "sql", "plans", "schema", "backup")
 
 
 def report(name: str, results: list[Result], out: Path) -> bool:
@@ -62,7 +64,7 @@ def run_beside_postgres(args: argparse.Namespace, workload: Path) -> bool:
 def run_variant(args: argparse.Namespace, name: str) -> bool:
     variant = peak.VARIANTS[name]
     print(f"\ntideline, receipts: {variant.title}", file=sys.stderr)
-    if needed := peak.lacks(variant, args.peak_dir):
+    if needed := peak.lacks(args.peak_dir):
         print(f"Skipped {name}: it needs {needed}.")
         return True
     return report(name, [drill.run(changed(args, peak.settings(variant, args.peak_dir)), Screen())], args.out)
@@ -70,14 +72,24 @@ def run_variant(args: argparse.Namespace, name: str) -> bool:
 
 def run_script(args: argparse.Namespace, name: str) -> bool:
     command = [sys.executable, str(tools.ROOT / f"bench/{name}.py")]
-    if name in ROLE_CHANGES and not peak.lacks(peak.VARIANTS["peak"], args.peak_dir):
+    if name in ROLE_CHANGES and not peak.lacks(args.peak_dir):
         settings = peak.LOAD | ROLE_CHANGES[name] | {"dir": args.peak_dir}
         command += [f"--{key}={value}" for key, value in settings.items()]
     print(f"\n{name}", flush=True)
     return subprocess.run(command).returncode == 0
 
 
+def run_rig(part: str) -> bool:
+    if tools.cores() < RIG_CORES or tools.memory_mb() >> 10 < RIG_MEMORY_GIB:
+        print(f"Skipped {part}: it needs {RIG_CORES} cores and {RIG_MEMORY_GIB} GiB of memory.")
+        return True
+    print(f"\n{part}", flush=True)
+    return subprocess.run([sys.executable, tools.ROOT / "bench/rig.py", RIGS[part]]).returncode == 0
+
+
 def run_part(args: argparse.Namespace, part: str) -> bool:
+    if part in RIGS:
+        return run_rig(part)
     if part == "drill":
         workloads = [args.workload] if args.workload else [WORKLOADS / "payments", WORKLOADS / "ledger"]
         outcomes = [run_beside_postgres(args, workload) for workload in workloads]

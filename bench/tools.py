@@ -8,7 +8,6 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
 
 ROOT = Path(__file__).resolve().parent.parent
 SCRATCH = Path(os.environ.get("TMPDIR", "/var/tmp"))
@@ -91,6 +90,15 @@ def memory_bound_mib(cache_size: int, log_buffer: int, query_memory: int, connec
     return cache_size + log_buffer + query_memory * 9 // 8 + connections + 1024
 
 
+def bytes_in_files(folder: Path) -> int:
+    """The space that they take. Files may come and go meanwhile."""
+    total = 0
+    for path in folder.rglob("*"):
+        with suppress(FileNotFoundError):
+            total += path.stat().st_blocks * 512
+    return total
+
+
 def keep_logs(folder: Path) -> Path:
     """Copies the logs of the servers under `folder` to a new folder, which outlasts the run."""
     kept = Path(tempfile.mkdtemp(prefix="tideline-failed-", dir=SCRATCH))
@@ -114,38 +122,3 @@ def memory_mb() -> int:
 
 def available_memory() -> int:
     return int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]) * 1024
-
-
-class Spent(NamedTuple):
-    """By all processors and all disks."""
-
-    processor_s: float
-    transfers: int
-    bytes: int
-
-    def since(self, first: "Spent") -> "Spent":
-        return Spent._make(now - then for now, then in zip(self, first, strict=True))
-
-
-def node_spent(folder: Path, pid: int) -> dict[str, float]:
-    """Totals of the process, and of the whole device under its folder."""
-    device = folder.stat().st_dev
-    stat = list(
-        map(int, Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split())
-    )
-    return {
-        "reads": stat[0],
-        "writes": stat[4],
-        "read_kb": stat[2] * 0.512,
-        "written_kb": stat[6] * 0.512,
-        "cpu_us": processor_s([pid]) * 1e6,
-    }
-
-
-def machine_spent() -> Spent:
-    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
-    transfers = sectors = 0
-    for device in Path("/sys/block").glob("*/device"):
-        reads, _, read, _, writes, _, written, *_ = map(int, device.with_name("stat").read_text().split())
-        transfers, sectors = transfers + reads + writes, sectors + read + written
-    return Spent((user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK"), transfers, 512 * sectors)

@@ -2,6 +2,7 @@
 
 import argparse
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from shards import sql
@@ -21,6 +22,39 @@ def run_script(args: argparse.Namespace, conninfo: str, name: str) -> str:
 
 def fill(args: argparse.Namespace, conninfo: str) -> None:
     run_script(args, conninfo, "setup.sql")
+    add_drill_tables(conninfo)
+
+
+def fill_aged_rows(conninfo: str, accounts: int) -> None:
+    """The tables of `payments`, with no receipts and nothing that compresses.
+
+    Each stretch of keys is loaded in two parts, so its leaves are half full to full, as after years.
+    """
+    sql(conninfo, (WORKLOADS / "payments/setup.sql").read_text().partition("INSERT")[0])
+    holders = [
+        "INSERT INTO accounts SELECT n, 0, 4, encode(gen_random_bytes(80), 'hex')"
+        f" FROM generate_series(1, {accounts}) n"
+    ]
+    transfers = [
+        "INSERT INTO transfers (id, payer, payee, amount)"
+        f" SELECT h::uuid, 0, 1 + n % {accounts}, 1 + n % 50000"
+        f" FROM (SELECT n, md5(n::text) h FROM generate_series(1, {2 * accounts}) n) s"
+        f" WHERE n % 1000 {side} 1000 * power(2::float8, -get_byte(decode(h, 'hex'), 1) / 256::float8)"
+        " ORDER BY 1"
+        for side in ("<", ">=")
+    ]
+    entries = [
+        "INSERT INTO entries SELECT 1 + n / 4, 1 + n % 4, (1 + n / 2 * 7919 % 50000) * (1 - n % 2 * 2)"
+        f" FROM generate_series(0::bigint, {4 * accounts - 1}) n"
+        f" WHERE n * 618 % 1000 {side} 1000 * power(2::float8, -(n / 300 % 256) / 256::float8)"
+        for side in ("<", ">=")
+    ]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda parts: [sql(conninfo, part) for part in parts], [holders, transfers, entries]))
+    add_drill_tables(conninfo)
+
+
+def add_drill_tables(conninfo: str) -> None:
     sql(conninfo, "CREATE TABLE drill_clock (id integer PRIMARY KEY, ms bigint NOT NULL)")
     sql(conninfo, "CREATE TABLE drill_batch (id bigint PRIMARY KEY, note text NOT NULL)")
     sql(conninfo, "INSERT INTO drill_clock VALUES (1, 0)")
