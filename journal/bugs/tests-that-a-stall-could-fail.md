@@ -24,7 +24,7 @@ The second race also hid [a bug of the product](recovery-counted-an-unopened-log
 
 **What is left.**
 
-- n1 has only a head start of half the failover timeout in the first election, and many tests assume that it wins. With the disk frozen for 1.5 s at the start, 6 of 24 shards had another primary or a second timeline.
+- Until [0.7.0](../ci-time.md#chance-failures), n1 had only a head start of half the failover timeout in the first election, and many tests assume that it wins. With the disk frozen for 1.5 s at the start, 6 of 24 shards had another primary or a second timeline.
 - A switchover under the default timeout fails if a stall begins within it. Many of the tests that do so are fault tests.
 - etcd answered no read while the disk was frozen for 3.5 s. A stall of over 2 s can fail any command that needs it.
 - `status` gives a node 2 s, and then calls it down and omits its fields.
