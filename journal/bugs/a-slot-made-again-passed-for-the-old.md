@@ -17,7 +17,6 @@ Its check found that a subscription which had never started took any slot for it
 
 **Cost.** Three questions at each start. A subscription that moves to a slot from after a failover must first have streamed since that failover.
 
-**Still open.** A publisher of 0.5.0 lacks the function, and a subscriber of 0.5.0 does not ask. `test_a_slot_that_the_last_release_made_again_stops_its_subscriber` is expected to fail.
-So is `test_a_slot_that_was_made_again_stops_one_that_was_disabled_before_the_upgrade`: a subscription that has not streamed since 0.5.0 has stored no timeline.
+**That was not enough.** It took a timeline's number for its identity, and trusted the first slot that a subscription without a number met. [A slot's identity](../slot-identity.md) has the rule that replaced it.
 
 **Tests.** `tests/cluster/test_subscription_rollbacks.py`.

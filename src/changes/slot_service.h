@@ -13,6 +13,7 @@ struct SlotLinks {
   std::uint64_t log_limit = UINT64_MAX;
   // Calls SlotService::answer() there.
   std::function<Result<Bytes>(ByteView request, Instant deadline, const std::stop_token&)> ask_primary;
+  std::function<sql::PastLoss()> past_loss;
   OpenArchive open_archive;  // These two are empty without a repository.
   FindArchiveStart find_archive_start;
 };
@@ -36,6 +37,7 @@ class SlotService final : public sql::ReplicationSlots {
   void begin_request(sql::Runtime& session) override;
   std::vector<Slot> list(sql::Runtime& session) override;
   [[nodiscard]] std::uint64_t log_limit() const override { return links_.log_limit; }
+  [[nodiscard]] sql::PastLoss past_loss() const override { return links_.past_loss(); }
   Lsn create(sql::Runtime& session, std::string_view name, std::string_view plugin, bool temporary) override;
   Lsn advance(sql::Runtime& session, std::string_view name, Lsn to) override;
   void drop(sql::Runtime& session, std::string_view name) override;

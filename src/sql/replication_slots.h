@@ -44,6 +44,10 @@ struct ReplicationSlot {
   bool operator==(const ReplicationSlot&) const = default;
 };
 
+// The worst way in which a shard has given up commits. Only an accepted loss can use a timeline's number
+// again.
+enum class PastLoss : std::uint8_t { kNone, kRollback, kAccepted };
+
 // Thread-safe. Throws SqlError. Nothing here is part of the session's transaction.
 class ReplicationSlots {
  public:
@@ -59,6 +63,7 @@ class ReplicationSlots {
 
   [[nodiscard]] virtual std::vector<ReplicationSlot> list(Runtime& session) = 0;
   [[nodiscard]] virtual std::uint64_t log_limit() const = 0;
+  [[nodiscard]] virtual PastLoss past_loss() const = 0;
   // These two give the slot's confirmed position.
   virtual Lsn create(Runtime& session, std::string_view name, std::string_view plugin, bool temporary) = 0;
   virtual Lsn advance(Runtime& session, std::string_view name, Lsn to) = 0;

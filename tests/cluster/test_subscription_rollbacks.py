@@ -1,11 +1,18 @@
-"""A shard that publishes uses positions again after a rollback, but not after a failover."""
+"""A shard that publishes uses positions again after a rollback or a loss, but not after a failover."""
+
+import contextlib
+import os
+import shutil
+from pathlib import Path
 
 import pytest
-from harness import Payments, eventually
+from harness import STEADY, Payments, eventually, running_release
+from unarchived_writes import crash
 
 from tests.cluster.test_subscriptions import PAID, catch_up, subscribe
 
 PAY = "INSERT INTO payments VALUES ({}, 1)"
+SIDES = ("subscriber", "publisher")
 
 
 def follow(subscriber, publisher):
@@ -41,12 +48,22 @@ def roll_back_and_replace_slot(publisher):
     followed = publisher.saved()
     publisher.run("rollback", "--to-name", "good", "--yes")
     publisher.primary()
+    replace_slot(publisher, followed)
+
+
+def replace_slot(publisher, followed):
     publisher.sql("SELECT pg_drop_replication_slot('s')")
     publisher.sql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
     publisher.sql(PAY.format(2))
     while publisher.saved() <= followed:
         write_unpublished_log(publisher, 512)
     publisher.sql(PAY.format(3))
+
+
+def restart(shard, name="n1", **options):
+    shard.run("cluster", "stop", name)
+    shard.run("cluster", "start", name, **options)
+    shard.primary()
 
 
 def error_once_enabled(subscriber):
@@ -83,9 +100,7 @@ def test_so_it_does_before_the_first_start(lone_node, new_shard, makes_slot):
 def test_a_later_timeline_and_a_slot_of_it_do_not(lone_node, new_shard):
     publisher = new_shard("publisher").up(standbys=0)
     follow(lone_node, publisher)
-    publisher.run("cluster", "stop", "n1")
-    publisher.run("cluster", "start", "n1")
-    publisher.primary()
+    restart(publisher)
     publisher.sql("SELECT pg_create_logical_replication_slot('next', 'pgoutput')")
     assert publisher.sql("SELECT tideline_slot_timeline('next') > tideline_slot_timeline('s')") == [(True,)]
     publisher.sql(PAY.format(1))
@@ -94,3 +109,114 @@ def test_a_later_timeline_and_a_slot_of_it_do_not(lone_node, new_shard):
     publisher.sql(PAY.format(2))
     catch_up(lone_node.conninfo(), publisher.conninfo())
     assert lone_node.sql(PAID) == [(1, 1), (2, 1)]
+
+
+@pytest.mark.parametrize("release", [None, "0.6.0"])
+def test_a_slot_of_a_timeline_whose_number_was_used_before_stops_it(new_shard, release):
+    """A subscriber of 0.6.0 has stored only that number when it is upgraded."""
+    publisher = new_shard("publisher").up(standbys=0)
+    with running_release(release) if release else contextlib.nullcontext():
+        subscriber = new_shard("subscriber").up(standbys=0)
+    follow(subscriber, publisher)
+    for name in ("n1", "etcd"):
+        publisher.snapshot(name, f"{name}.older")
+    restart(publisher)
+    write_unpublished_log(publisher, 1024)
+    publisher.sql(PAY.format(1))
+    pause(subscriber, publisher)
+    followed, timeline = publisher.saved(), publisher.status()["timeline"]
+    restart(subscriber)
+
+    crash(publisher, "n1")
+    publisher.kill("etcd")
+    publisher.run("cluster", "stop", "etcd")
+    for name in ("n1", "etcd"):
+        shutil.rmtree(publisher.dir / name)
+        (publisher.dir / f"{name}.older").rename(publisher.dir / name)
+    for mark in Path(os.environ["TIDELINE_MARK_DIR"]).iterdir():
+        mark.unlink()
+    shutil.rmtree(publisher.dir / "repo")
+    publisher.run("cluster", "start", "etcd")
+    publisher.run("cluster", "start", "n1", check=False)
+    publisher.await_etcd()
+    accept = ("failover", "--accept-data-loss", "--without-repository")
+    eventually("the loss is accepted", lambda: publisher.run(*accept, check=False).returncode == 0)
+    publisher.primary()
+    publisher.run("backup", "init")
+    assert publisher.status()["timeline"] == timeline
+    replace_slot(publisher, followed)
+    assert "the one that was followed" in (error_once_enabled(subscriber) or "")
+    assert subscriber.sql(PAID) == [(1, 1)]
+
+
+def test_so_it_does_if_the_slot_was_created_through_a_standby_that_lags(lone_node, new_shard):
+    publisher = new_shard("publisher").up(settings=[STEADY])
+    publisher.sql(f"{Payments.TABLE}; CREATE PUBLICATION feed FOR ALL TABLES")
+    publisher.run("backup", "create")
+    publisher.run("restore-point", "good")
+    write_unpublished_log(publisher, 1024)
+    publisher.await_replay()
+    restart(publisher, "n3", env={"TIDELINE_FAULTS": "replay.batch=sleep:500"})
+    publisher.await_state("n3", "standby")
+    lone_node.sql(Payments.TABLE)
+    lone_node.sql(f"""CREATE SUBSCRIPTION s CONNECTION '{publisher.conninfo("n3")}' PUBLICATION feed
+        WITH (enabled = false)""")
+    restart(publisher, "n3")
+    publisher.await_state("n3", "standby")
+    roll_back_and_replace_slot(publisher)
+    lone_node.sql(f"ALTER SUBSCRIPTION s CONNECTION '{publisher.conninfo()}'")
+    assert "is not the one that was followed" in (error_once_enabled(lone_node) or "")
+
+
+def pause_past_a_restore_point(subscriber, publisher):
+    follow(subscriber, publisher)
+    publisher.run("backup", "create")
+    publisher.run("restore-point", "good")
+    write_unpublished_log(publisher, 1024)
+    pause(subscriber, publisher)
+
+
+def test_so_it_does_if_it_has_not_streamed_since_the_last_release(new_shard):
+    with running_release("0.6.0"):
+        subscriber, publisher = (new_shard(name).up(standbys=0) for name in SIDES)
+        pause_past_a_restore_point(subscriber, publisher)
+    restart(subscriber)
+    restart(publisher)
+    roll_back_and_replace_slot(publisher)
+    assert "is not the one that was followed" in (error_once_enabled(subscriber) or "")
+
+
+def test_one_that_the_last_release_made_after_a_rollback_goes_on(new_shard):
+    with running_release("0.6.0"):
+        subscriber, publisher = (new_shard(name).up(standbys=0) for name in SIDES)
+        publisher.run("backup", "create")
+        publisher.run("restore-point", "good")
+        publisher.run("rollback", "--to-name", "good", "--yes")
+        follow(subscriber, publisher)
+        pause(subscriber, publisher)
+    restart(subscriber)
+    restart(publisher)
+    publisher.sql(PAY.format(3))
+    assert error_once_enabled(subscriber) is None
+
+
+def test_one_that_has_stored_no_timeline_goes_on_if_the_publisher_lost_nothing(sample):
+    old = sample("0.5.0", pause_past_a_restore_point, shards=SIDES)
+    subscriber, publisher = map(old.start, SIDES)
+    subscriber.sql(f"ALTER SUBSCRIPTION s CONNECTION '{publisher.conninfo()}'")
+    publisher.sql(PAY.format(3))
+    assert error_once_enabled(subscriber) is None
+
+
+def test_one_that_has_stored_no_timeline_stops_after_a_rollback(sample):
+    old = sample("0.5.0", pause_past_a_restore_point, shards=SIDES)
+    subscriber, publisher = map(old.start, SIDES)
+    subscriber.sql(f"ALTER SUBSCRIPTION s CONNECTION '{publisher.conninfo()}'")
+    roll_back_and_replace_slot(publisher)
+    assert "may not be the one that was followed" in (error_once_enabled(subscriber) or "")
+
+
+def test_a_publisher_of_the_last_release_is_checked_by_its_numbers(lone_node, new_shard):
+    with running_release("0.6.0"):
+        replace_slot_after_a_rollback(lone_node, new_shard("publisher").up(standbys=0))
+    assert "is not the one that was followed" in (error_once_enabled(lone_node) or "")

@@ -7,19 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from consumers import OPTIONS, read_transaction, replication
-from harness import connect, eventually, running_release, sql
+from harness import connect, eventually, sql
 from known_issues import known_issue, shows_the_bug
 from postgres import running_postgres
 
 from tests.cluster.test_slots import PUBLISHED, create_slot, first_transaction, pay
-from tests.cluster.test_subscription_rollbacks import (
-    error_once_enabled,
-    follow,
-    pause,
-    replace_slot_after_a_rollback,
-    roll_back_and_replace_slot,
-    write_unpublished_log,
-)
 from tests.cluster.test_subscriptions import await_error, catch_up
 
 
@@ -71,34 +63,6 @@ def test_an_owner_publishes_several_busy_tables(lone_node):
             done.set()
     with shows_the_bug():
         assert not refusal
-
-
-@known_issue("0.5.0 does not tell a subscriber on which timeline a slot was made")
-def test_a_slot_that_the_last_release_made_again_stops_its_subscriber(lone_node, new_shard):
-    with running_release("0.5.0"):
-        replace_slot_after_a_rollback(lone_node, new_shard("publisher").up(standbys=0))
-    error = error_once_enabled(lone_node)
-    with shows_the_bug():
-        assert error
-
-
-@known_issue("a subscription that has not streamed since 0.5.0 knows no timeline")
-def test_a_slot_that_was_made_again_stops_one_that_was_disabled_before_the_upgrade(new_shard):
-    with running_release("0.5.0"):
-        subscriber, publisher = (new_shard(name).up(standbys=0) for name in ("subscriber", "publisher"))
-        follow(subscriber, publisher)
-        publisher.run("backup", "create")
-        publisher.run("restore-point", "good")
-        write_unpublished_log(publisher, 1024)
-        pause(subscriber, publisher)
-    for shard in (subscriber, publisher):
-        shard.run("cluster", "stop", "n1")
-        shard.run("cluster", "start", "n1")
-        shard.primary()
-    roll_back_and_replace_slot(publisher)
-    error = error_once_enabled(subscriber)
-    with shows_the_bug():
-        assert error
 
 
 @known_issue("a subscriber that is PostgreSQL's synchronous standby waits for a commit that waits for it")

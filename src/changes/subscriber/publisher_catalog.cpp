@@ -11,10 +11,6 @@ using sql::SqlError;
 
 sql::Oid oid_in(const std::string& text) { return static_cast<sql::Oid>(std::stoul(text)); }
 
-SqlError missing_slot(const std::string& slot) {
-  return {sql::sqlstate::kUndefinedObject, "the publisher has no replication slot \"{}\" for pgoutput", slot};
-}
-
 // `wanted` and `known` are the two ends of pg_inherits.
 std::set<sql::Oid> read_kin(PublisherLink& link, sql::Oid table, std::string_view wanted,
                             std::string_view known) {
@@ -151,7 +147,7 @@ bool may_hide_commits(PublisherLink& link, std::uint32_t transaction, sql::Oid t
 
 sql::PublisherPosition identify_publisher(PublisherLink& link) {
   const std::vector<std::string> row = link.query_row("IDENTIFY_SYSTEM", 3);
-  // A standby's timeline may change under its stream. For a shard, see read_shard_timelines().
+  // A standby's timeline may change under its stream. For a shard, see slot_identity.h.
   const bool has_timeline = !link.is_tideline() && !link.is_standby();
   return {row[0], sql::must(Lsn::parse(row[2])),
           has_timeline ? static_cast<std::uint32_t>(std::stoul(row[1])) : 0};
@@ -170,6 +166,10 @@ Lsn end_of_timeline(PublisherLink& link, std::uint32_t timeline) {
   return {};
 }
 
+SqlError missing_slot(const std::string& slot) {
+  return {sql::sqlstate::kUndefinedObject, "the publisher has no replication slot \"{}\" for pgoutput", slot};
+}
+
 Lsn confirmed_position_of(PublisherLink& link, const std::string& slot) {
   const PublisherLink::Rows rows = link.query(
       "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE plugin = 'pgoutput' AND slot_name = " +
@@ -177,18 +177,6 @@ Lsn confirmed_position_of(PublisherLink& link, const std::string& slot) {
       1);
   if (rows.empty() || rows[0][0].empty()) throw missing_slot(slot);
   return sql::must(Lsn::parse(rows[0][0]));
-}
-
-ShardTimelines read_shard_timelines(PublisherLink& link, const std::string& slot) {
-  if (link.query("SELECT 1 FROM pg_proc WHERE proname = 'tideline_slot_timeline' AND pronamespace = "
-                 "'pg_catalog'::regnamespace")
-          .empty())
-    return {};
-  const std::string of_slot =
-      link.query_row(fmt::format("SELECT tideline_slot_timeline({})", sql::quote_literal(slot)), 1)[0];
-  if (of_slot.empty()) throw missing_slot(slot);
-  return {static_cast<std::uint32_t>(std::stoul(of_slot)),
-          static_cast<std::uint32_t>(std::stoul(link.query_row("IDENTIFY_SYSTEM", 3)[1]))};
 }
 
 }  // namespace tideline::changes

@@ -41,14 +41,8 @@ void require_commit(PublisherLink& link, Lsn commit);
 [[nodiscard]] sql::PublisherPosition identify_publisher(PublisherLink& link);
 // How much of that timeline the publisher's log has. Zero stands for its present one.
 [[nodiscard]] Lsn end_of_timeline(PublisherLink& link, std::uint32_t timeline);
+[[nodiscard]] sql::SqlError missing_slot(const std::string& slot);
 // The slot can no longer send commits before this.
 [[nodiscard]] Lsn confirmed_position_of(PublisherLink& link, const std::string& slot);
-
-struct ShardTimelines {
-  std::uint32_t of_slot = 0;  // It was created on this one.
-  std::uint32_t newest = 0;
-};
-// Zeros from a shard of 0.5.0, which does not tell. Needs a link for replication.
-[[nodiscard]] ShardTimelines read_shard_timelines(PublisherLink& link, const std::string& slot);
 
 }  // namespace tideline::changes

@@ -3,14 +3,17 @@
 #include <ranges>
 
 #include "changes/subscriber/publisher_catalog.h"
+#include "changes/subscriber/slot_identity.h"
 #include "changes/subscriber/subscription_worker.h"
 #include "runtime/either_stop.h"
 #include "sql/exec/runtime.h"
+#include "sql/types/text.h"
 
 namespace tideline::changes {
 namespace {
 
 constexpr Duration kCatalogGap = 50ms;
+constexpr Duration kPatienceWithStandby = 10s;
 
 // libpq needs a thread. The session waits in a way that a cancel or a timeout can end.
 void visit_publisher(sql::Runtime& session, const sql::Subscription& subscription,
@@ -31,13 +34,22 @@ void visit_publisher(sql::Runtime& session, const sql::Subscription& subscriptio
   if (failure) std::rethrow_exception(failure);
 }
 
-// Zero if a shard does not tell. A standby may still show no slot of that name, or an older one.
-std::uint32_t timeline_of_new_slot(PublisherLink& link, const std::string& slot) try {
-  const ShardTimelines timelines = read_shard_timelines(link, slot);
-  return timelines.of_slot == timelines.newest ? timelines.of_slot : 0;
-} catch (const sql::SqlError& error) {
-  if (error.state != sql::sqlstate::kUndefinedObject) throw;
-  return 0;
+void drop_slot_over(PublisherLink& link, const std::string& slot) {
+  link.query(fmt::format("DROP_REPLICATION_SLOT \"{}\" WAIT", slot));
+}
+
+// A standby may still show no slot of that name, or an older one, which has not come as far.
+void await_new_slot(PublisherLink& link, const std::string& slot, Lsn start) {
+  const std::string shows =
+      fmt::format("SELECT 1 FROM pg_replication_slots WHERE slot_name = {} AND confirmed_flush_lsn >= '{}'",
+                  sql::quote_literal(slot), start);
+  for (const Instant deadline = now() + kPatienceWithStandby; link.query(shows).empty(); sleep_for(10ms)) {
+    if (now() < deadline) continue;
+    drop_slot_over(link, slot);
+    throw sql::SqlError(sql::sqlstate::kCannotConnectNow,
+                        "the publisher's node is too far behind to show the new slot \"{}\"", slot)
+        .with_hint("Try again once it has caught up, or connect to the primary.");
+  }
 }
 
 }  // namespace
@@ -55,13 +67,16 @@ sql::PublisherPosition SubscriptionService::create_slot(sql::Runtime& session,
                                                         const sql::Subscription& subscription) {
   sql::PublisherPosition start;
   visit_publisher(session, subscription, [&](PublisherLink& link) {
+    if (link.is_tideline()) require_telling_shard(link);
     start = identify_publisher(link);
     const std::string command =
         fmt::format("CREATE_REPLICATION_SLOT \"{}\" LOGICAL pgoutput {}", subscription.slot,
                     subscription.failover ? "(SNAPSHOT 'nothing', FAILOVER)" : "NOEXPORT_SNAPSHOT");
     start.position = sql::must(Lsn::parse(link.query_row(command, 2)[1]));
+    if (!link.is_tideline()) return;
     // By the first start, the slot may be another.
-    if (link.is_tideline()) start.timeline = timeline_of_new_slot(link, subscription.slot);
+    await_new_slot(link, subscription.slot, start.position);
+    adopt(read_shard_slot(link, subscription.slot), start);
   });
   return start;
 }
@@ -69,18 +84,14 @@ sql::PublisherPosition SubscriptionService::create_slot(sql::Runtime& session,
 sql::PublisherPosition SubscriptionService::locate_slot(sql::Runtime& session,
                                                         const sql::Subscription& subscription) {
   sql::PublisherPosition start;
-  visit_publisher(session, subscription, [&](PublisherLink& link) {
-    start = identify_publisher(link);
-    start.position = confirmed_position_of(link, subscription.slot);
-    if (link.is_tideline()) start.timeline = read_shard_timelines(link, subscription.slot).of_slot;
-  });
+  visit_publisher(session, subscription,
+                  [&](PublisherLink& link) { start = start_of_slot(link, subscription.slot); });
   return start;
 }
 
 void SubscriptionService::drop_slot(sql::Runtime& session, const sql::Subscription& subscription) try {
-  visit_publisher(session, subscription, [&](PublisherLink& link) {
-    link.query(fmt::format("DROP_REPLICATION_SLOT \"{}\" WAIT", subscription.slot));
-  });
+  visit_publisher(session, subscription,
+                  [&](PublisherLink& link) { drop_slot_over(link, subscription.slot); });
 } catch (sql::SqlError& error) {
   if (error.state == sql::sqlstate::kUndefinedObject) return;  // An earlier try came that far.
   error.hint = "To leave the slot there, first DISABLE the subscription and SET (slot_name = NONE).";

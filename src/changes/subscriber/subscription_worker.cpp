@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "changes/subscriber/first_copy.h"
 #include "changes/subscriber/publisher_catalog.h"
+#include "changes/subscriber/slot_identity.h"
 #include "changes/subscriber/stream_receiver.h"
 #include "changes/subscriber/tail_check.h"
 #include "runtime/backoff.h"
@@ -53,24 +54,6 @@ Lsn require_no_gap(const Assignment& assignment, const std::stop_token& stop, Ls
       .with_hint(std::string(kCopyAnew));
 }
 
-// After a loss a shard uses positions again, but serves only slots of later timelines. So a slot from a
-// timeline that was never followed proves nothing. Gives the timeline to store once the stream has begun.
-std::uint32_t require_followed_slot(PublisherLink& link, LocalSession& session, const std::string& slot,
-                                    sql::PublisherPosition& stored) {
-  const ShardTimelines timelines = read_shard_timelines(link, slot);
-  if (stored.timeline == 0 && timelines.of_slot != 0) {
-    stored.timeline = timelines.of_slot;
-    session.begin();
-    session.commit(sql::kStreamEntry, stored);
-  }
-  if (timelines.of_slot <= stored.timeline) return std::max(stored.timeline, timelines.newest);
-  throw SqlError(kPublisherWentBack,
-                 "slot \"{}\" is not the one that was followed: it is of timeline {}, and this shard has "
-                 "followed the publisher only up to timeline {}",
-                 slot, timelines.of_slot, stored.timeline)
-      .with_hint(std::string(kCopyAnew));
-}
-
 [[noreturn]] void copy_and_apply(const Assignment& given, const std::stop_token& stop) {
   const sql::Subscription& subscription = given.subscription;
   LocalSession session(given, stop);
@@ -83,7 +66,7 @@ std::uint32_t require_followed_slot(PublisherLink& link, LocalSession& session, 
   std::map<sql::Oid, sql::PublisherPosition> progress = session.progress();
   sql::PublisherPosition& stored = progress[sql::kStreamEntry];
   if (stored.system_id.empty()) {  // The user has made the slot.
-    stored = {present.system_id, confirmed_position_of(link, subscription.slot)};
+    stored = start_of_slot(link, subscription.slot);
     session.begin();
     session.commit(sql::kStreamEntry, stored);
   }
@@ -92,8 +75,11 @@ std::uint32_t require_followed_slot(PublisherLink& link, LocalSession& session, 
   }
   const Lsn confirmed = require_no_gap(assignment, session.ended(), stored.position);
   // By now that node has the stored position, so it shows any slot that could pass for ours.
-  const std::uint32_t timeline =
-      link.is_tideline() ? require_followed_slot(link, session, subscription.slot, stored) : present.timeline;
+  std::optional<ShardSlot> shard_slot;
+  if (link.is_tideline()) {
+    shard_slot = read_shard_slot(link, subscription.slot);
+    require_followed(*shard_slot, stored);
+  }
   std::map<Lsn, sql::StreamTail> former_tails;
   for (auto& [entry, reached] : progress) {
     if (!link.is_tideline()) set_former_tail_aside(subscription, reached);
@@ -105,8 +91,12 @@ std::uint32_t require_followed_slot(PublisherLink& link, LocalSession& session, 
     if (shown.error && shown.error->sqlstate == kConnectionFailure) shown.error.reset();
   });
   copy_new_tables(assignment, session, stored);
-  stored.timeline = timeline;
   start_stream(link, subscription, stored.position, stored.tail);
+  if (!shard_slot) stored.timeline = present.timeline;
+  if (shard_slot && note_followed(*shard_slot, stored)) {
+    session.begin();
+    session.commit(sql::kStreamEntry, stored);
+  }
   // Only now can nobody else move the slot.
   const Lsn slot_position = require_no_gap(assignment, session.ended(), stored.position);
   receive_stream(assignment, session, link, stored, slot_position);

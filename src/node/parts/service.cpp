@@ -46,6 +46,11 @@ InstanceLinks Service::links_for_instance() {
     TRY(require_promised_history(standing_.report()));
     return answer;
   };
+  links.slots.past_loss = [this] {
+    const ShardRecord record = *links_.records.known();
+    if (record.last_loss() > record.last_rollback()) return sql::PastLoss::kAccepted;
+    return record.last_rollback() != 0 ? sql::PastLoss::kRollback : sql::PastLoss::kNone;
+  };
   if (const auto repository = links_.repo.repository()) {
     links.repository = repository;
     links.slots.open_archive = [repository](const History& history, const std::stop_token& stop,

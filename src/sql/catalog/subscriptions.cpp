@@ -16,7 +16,8 @@ StreamTail get_tail(Decoder& in) {
   return {{std::string(in.get_sized()), in.get<std::uint8_t>() != 0}, in.get<Lsn>(), in.get<std::int64_t>()};
 }
 
-PublisherPosition decode_progress(ByteView stored) {
+// A copy's entry lists its writers where the stream's lists its timelines.
+PublisherPosition decode_progress(Oid entry, ByteView stored) {
   Decoder in(must(kProgressFormat.open(stored)));
   PublisherPosition read{std::string(in.get_sized()), in.get<Lsn>()};
   if (in.finished()) return read;  // As 0.5.0 writes it.
@@ -26,8 +27,13 @@ PublisherPosition decode_progress(ByteView stored) {
     const auto end = in.get<Lsn>();
     read.former_tails[end] = get_tail(in);
   }
-  for (std::uint64_t left = in.get_varint(); left > 0 && in.ok(); --left)
-    read.parts.insert(in.get<txn::TransactionId>());
+  for (std::uint64_t left = in.get_varint(); left > 0 && in.ok(); --left) {
+    if (entry == kStreamEntry) {
+      read.timeline_ids.insert(in.get<std::uint64_t>());
+    } else {
+      read.parts.insert(in.get<txn::TransactionId>());
+    }
+  }
   while (in.ok() && !in.finished()) read.sources.insert(in.get<Oid>());
   return read;
 }
@@ -38,7 +44,7 @@ std::optional<PublisherPosition> read_progress(txn::Transaction& transaction, co
                                                const Subscription& subscription, Oid entry) {
   txn::Row row;
   if (!must(transaction.get(snapshot, subscription.tree, bytes_of(entry), row))) return std::nullopt;
-  return decode_progress(row.value);
+  return decode_progress(entry, row.value);
 }
 
 std::map<Oid, PublisherPosition> read_all_progress(txn::Transaction& transaction,
@@ -46,8 +52,10 @@ std::map<Oid, PublisherPosition> read_all_progress(txn::Transaction& transaction
   std::map<Oid, PublisherPosition> all;
   const txn::Snapshot snapshot = must(transaction.latest_snapshot());
   txn::Cursor cursor = transaction.scan(snapshot, subscription.tree);
-  while (const txn::Row* row = must(cursor.next()))
-    all[Decoder(row->key).get<Oid>()] = decode_progress(row->value);
+  while (const txn::Row* row = must(cursor.next())) {
+    const auto entry = Decoder(row->key).get<Oid>();
+    all[entry] = decode_progress(entry, row->value);
+  }
   return all;
 }
 
@@ -59,7 +67,8 @@ void write_progress(txn::Transaction& transaction, const Subscription& subscript
   put_tail(out, reached.tail);
   out.put_varint(reached.former_tails.size());
   for (const auto& [end, tail] : reached.former_tails) put_tail(out.put(end), tail);
-  out.put_varint(reached.parts.size());
+  out.put_varint(reached.timeline_ids.size() + reached.parts.size());
+  for (const std::uint64_t id : reached.timeline_ids) out.put(id);
   for (const txn::TransactionId part : reached.parts) out.put(part);
   for (const Oid source : reached.sources) out.put(source);
   const Bytes value = kProgressFormat.seal(plain);

@@ -63,7 +63,9 @@ struct StreamTail {
 struct PublisherPosition {
   std::string system_id;
   Lsn position;
-  std::uint32_t timeline = 0;  // PostgreSQL's, or zero if it is not known.
+  std::uint32_t timeline = 0;  // Its number, or zero if that is not known.
+  // Of the stream from a shard: the ids of timelines on which it was followed. See slot_identity.h.
+  std::set<std::uint64_t> timeline_ids;
   StreamTail tail;
   std::map<Lsn, StreamTail> former_tails;  // Under other filters, by their ends. Kept until the next commit.
   std::set<Oid> sources;                   // Of a copy: the publisher's table and its partitions, as of then.

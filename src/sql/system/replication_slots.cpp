@@ -71,13 +71,34 @@ Value drop_slot(const Call& call) {
   return Value::bytes({});
 }
 
-// That of its creation. By this a subscriber tells its slot from one that was made after a loss.
-Value timeline_of_slot(const Call& call) {
+// These three serve subscribers: see changes/subscriber/slot_identity.h.
+std::optional<Timeline> timeline_of_creation(const Call& call) {
   Runtime& runtime = call.environment().session();
   for (const ReplicationSlot& slot : slots_of(runtime).list(runtime)) {
-    if (slot.name == call.text(0)) return Value::integer(static_cast<std::int64_t>(slot.timeline.number));
+    if (slot.name == call.text(0)) return slot.timeline;
   }
-  return {};
+  return std::nullopt;
+}
+
+Value timeline_of_slot(const Call& call) {
+  const std::optional<Timeline> created_on = timeline_of_creation(call);
+  return created_on ? Value::integer(static_cast<std::int64_t>(created_on->number)) : Value();
+}
+
+// That of its creation and all later ones, oldest first, with spaces between them.
+Value timeline_ids_of_slot(const Call& call) {
+  const std::optional<Timeline> created_on = timeline_of_creation(call);
+  if (!created_on) return {};
+  const History history = cache_of(call.environment().session()).log().history();
+  std::string ids = std::to_string(created_on->id);
+  for (const History::Entry& entry : history.entries()) {
+    if (entry.timeline.number > created_on->number) ids += fmt::format(" {}", entry.timeline.id);
+  }
+  return call.keep(std::move(ids));
+}
+
+Value past_loss(const Call& call) {
+  return Value::integer(std::to_underlying(slots_of(call.environment().session()).past_loss()));
 }
 
 Value saved_on_primary(const Call& call) {
@@ -181,6 +202,8 @@ void add_slot_functions(FunctionTable& table) {
   add_slot_function(table, "pg_replication_slot_advance", {kName, kLsn}, advance_slot, "end_lsn");
   table.add("pg_drop_replication_slot", {kName}, kVoid, drop_slot).with_effect();
   table.add("tideline_slot_timeline", {kName}, kInt8, timeline_of_slot).changing();
+  table.add("tideline_slot_timeline_ids", {kName}, kText, timeline_ids_of_slot).changing();
+  table.add("tideline_past_loss", {}, kInt4, past_loss).changing();
   for (const std::string_view name :
        {"pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_current_wal_insert_lsn"})
     table.add(name, {}, kLsn, saved_on_primary).changing();
