@@ -128,6 +128,12 @@ class SegmentedLog final : public Log {
     return ring_.reserve(size);
   }
 
+  Reservation reserve_with_time(std::size_t payload_bytes, std::size_t edit_bytes, WallTime& time) override {
+    const std::size_t size = record_bytes(payload_bytes, edit_bytes);
+    CHECK(size <= kMaxRecordBytes);
+    return ring_.reserve_with_time(size, time);
+  }
+
   using Log::fill;
   void fill(Reservation place, RecordKind kind, ByteView payload, const EditWriter& write_edits) override {
     ring_.fill(place, timeline_, kind, payload, write_edits);

@@ -95,6 +95,9 @@ class Log : public LogSource {
   // Takes the next place, and waits only for the local flush, when the ring is full. Callers may
   // hold latches. It cannot fail: writes are admitted beforehand, and a failed sync ends the process.
   [[nodiscard]] virtual Reservation reserve(std::size_t payload_bytes, std::size_t edit_bytes) = 0;
+  // The same, and reads the clock. Such times rise in log order, unless the clock goes back.
+  [[nodiscard]] virtual Reservation reserve_with_time(std::size_t payload_bytes, std::size_t edit_bytes,
+                                                      WallTime& time) = 0;
   virtual void fill(Reservation place, RecordKind kind, ByteView payload, const EditWriter& write_edits) = 0;
   void fill(Reservation place, RecordKind kind, ByteView payload, ByteView edits) {
     CHECK(place.start + record_bytes(payload.size(), edits.size()) == place.end);

@@ -120,6 +120,8 @@ void CommitPayload::encode(Bytes& out) const {
   Encoder(out).put(time).put_varint(transaction).put_raw(summary);
 }
 
+void CommitPayload::set_time(Bytes& encoded, WallTime time) { store(encoded.data(), time); }
+
 Result<CommitPayload> CommitPayload::decode(ByteView payload) {
   Decoder in(payload);
   const CommitPayload decoded{in.get<WallTime>(), in.get_varint(), in.rest()};

@@ -37,6 +37,7 @@ struct CommitPayload {
   ByteView summary;  // What it wrote, for people; txn's encoding.
 
   void encode(Bytes& out) const;
+  static void set_time(Bytes& encoded, WallTime time);
   static Result<CommitPayload> decode(ByteView payload);
 };
 

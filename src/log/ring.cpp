@@ -75,6 +75,16 @@ Reservation LogRing::reserve(std::size_t bytes) {
   return {start, start + bytes};
 }
 
+// The clock is read while the log ends where this record begins. A writer that was overtaken reads it again.
+Reservation LogRing::reserve_with_time(std::size_t bytes, WallTime& time) {
+  std::uint64_t start = end_.load();
+  do {
+    time = wall_now();
+  } while (!end_.compare_exchange_strong(start, start + bytes));
+  await_room(Lsn(start + bytes));
+  return {Lsn(start), Lsn(start + bytes)};
+}
+
 void LogRing::await_room(Lsn until) {
   if (until > room_.get()) [[unlikely]] {
     wake(true);

@@ -25,6 +25,7 @@ class LogRing {
   void reset(Lsn end, ByteView last_block);
 
   [[nodiscard]] Reservation reserve(std::size_t bytes);
+  [[nodiscard]] Reservation reserve_with_time(std::size_t bytes, WallTime& time);
   void fill(Reservation place, Timeline timeline, RecordKind kind, ByteView payload,
             const EditWriter& write_edits);
   // For a sole writer with encoded records. It waits for room past the end, copies them there, in any order

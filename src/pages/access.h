@@ -20,6 +20,7 @@
 namespace tideline {
 
 class PageCache;
+struct Reservation;
 
 // Keeps a page in memory.
 class PagePin {
@@ -109,6 +110,9 @@ class Change {
 
   // Gives the record's position.
   Lsn commit(RecordKind kind = RecordKind::kPages, ByteView note = {});
+  // As a transaction's commit. The encoded CommitPayload gets the time at which it takes its place in the
+  // log.
+  Lsn commit_transaction(Bytes& payload);
 
  private:
   struct Page {
@@ -127,6 +131,8 @@ class Change {
   [[nodiscard]] std::span<Page> touched() { return std::span(pages_).first(page_count_); }
   void find_differences(std::uint16_t page, std::size_t offset, ByteView wanted);
   void merge_runs();
+  [[nodiscard]] std::size_t prepare_edits();  // Gives their size.
+  Lsn fill(const Reservation& place, RecordKind kind, ByteView note, std::size_t edit_bytes);
   template <class Out>
   void encode(Out& out);
 

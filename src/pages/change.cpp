@@ -139,6 +139,19 @@ void Change::encode(Out& out) {
 }
 
 Lsn Change::commit(RecordKind kind, ByteView note) {
+  const std::size_t edit_bytes = prepare_edits();
+  return fill(cache_.parts().log.reserve(note.size(), edit_bytes), kind, note, edit_bytes);
+}
+
+Lsn Change::commit_transaction(Bytes& payload) {
+  const std::size_t edit_bytes = prepare_edits();
+  WallTime time;
+  const Reservation place = cache_.parts().log.reserve_with_time(payload.size(), edit_bytes, time);
+  CommitPayload::set_time(payload, time);
+  return fill(place, RecordKind::kCommit, payload, edit_bytes);
+}
+
+std::size_t Change::prepare_edits() {
   PageCache::Parts& parts = cache_.parts();
   CHECK(parts.position.writable);
   merge_runs();
@@ -158,7 +171,11 @@ Lsn Change::commit(RecordKind kind, ByteView note) {
   }
   Placer<false> measured;
   encode(measured);
-  const Reservation place = parts.log.reserve(note.size(), measured.size());
+  return measured.size();
+}
+
+Lsn Change::fill(const Reservation& place, RecordKind kind, ByteView note, std::size_t edit_bytes) {
+  PageCache::Parts& parts = cache_.parts();
   if (stamped_ != nullptr) patch_checked_body(stamped_->page, stamp_offset_, bytes_of(place.end));
   parts.log.fill(place, kind, note, [this, &place](char* start) {
     Placer<true> out(start);
@@ -170,7 +187,7 @@ Lsn Change::commit(RecordKind kind, ByteView note) {
   });
   for (const Page& page : touched()) {
     if (page.cleared || page.run_count != 0) store(page.frame->page, place.end);
-    if (page.cleared && page_count_ == 1) parts.table.note_started(*page.frame, measured.size());
+    if (page.cleared && page_count_ == 1) parts.table.note_started(*page.frame, edit_bytes);
   }
   page_count_ = 0;
   stamped_ = nullptr;

@@ -9,6 +9,7 @@ namespace {
 constexpr ByteView kStretches = "s";
 constexpr ByteView kCommits = "c";
 constexpr ByteView kUnclear = "u";
+constexpr ByteView kClockCeiling = "t";
 constexpr std::size_t kPieceBytes = 1960;  // Four fill a leaf.
 
 Bytes numbered(ByteView prefix, std::uint64_t number) {
@@ -78,6 +79,15 @@ Result<bool> Chronicle::is_unclear(WallTime time, Lsn noted_from) const {
   return unclear;
 }
 
+Result<WallTime> Chronicle::clock_ceiling() const {
+  WallTime ceiling;
+  TRY(each_entry(kClockCeiling, key_of(kClockCeiling, Lsn::max()), [&](ByteView, ByteView value) {
+    ceiling = Decoder(value).get<WallTime>();
+    return false;
+  }));
+  return ceiling;
+}
+
 Result<> Chronicle::put_entry(Space& space, ByteView key, ByteView value) const {
   const Tree tree(cache_, kChronicleTree);
   const std::size_t bytes = entry_bytes(key.size(), value.size());
@@ -119,10 +129,13 @@ Result<> Chronicle::put_point(Space& space, std::string_view name, Lsn position)
   return put_entry(space, key_of(prefix_of_points(name), position), bytes_of(position));
 }
 
-Result<> Chronicle::put_unclear(Space& space, const Stretch& open, const UnclearTimes& times) const {
-  const auto from = static_cast<std::uint64_t>(times.from.time_since_epoch().count());
-  return put_entry(space, numbered(key_of(kUnclear, open.start), from),
+Result<> Chronicle::put_unclear(Space& space, Lsn start, const UnclearTimes& times) const {
+  return put_entry(space, key_of(kUnclear, start).append(bytes_of(times)),
                    Bytes(bytes_of(times)).append(bytes_of(cache_.applied())));
+}
+
+Result<> Chronicle::put_clock_ceiling(Space& space, WallTime ceiling) const {
+  return put_entry(space, kClockCeiling, bytes_of(ceiling));
 }
 
 Result<> Chronicle::forget(Space& space, Lsn from, Lsn until) const {

@@ -3,7 +3,8 @@
 //   's' start         Stretch
 //   'c' start, offset a piece of the list of that stretch's commits
 //   'n' name, 0, end  a restore point
-//   'u' start, from   UnclearTimes, noted while that stretch was open; since 0.6.0, then the position of that
+//   'u' start, times  UnclearTimes, kept until the stretches up to `start` go; then where they were noted
+//   't'               the ceiling of the primary's clock
 #pragma once
 
 #include <functional>
@@ -52,7 +53,7 @@ struct UnclearTimes {
   WallTime until;
 };
 
-// A handle that holds nothing. Any node may read; one task of the primary writes.
+// A handle that holds nothing. Any node may read; the primary writes.
 class Chronicle {
  public:
   explicit Chronicle(PageCache& cache) : cache_(cache) {}
@@ -64,12 +65,15 @@ class Chronicle {
   [[nodiscard]] Result<std::vector<Lsn>> points_named(std::string_view name) const;
   // By the notes that were logged at `noted_from` or later.
   [[nodiscard]] Result<bool> is_unclear(WallTime time, Lsn noted_from = {}) const;
+  // Zero if there is none.
+  [[nodiscard]] Result<WallTime> clock_ceiling() const;
 
   [[nodiscard]] Result<> put(Space& space, const Stretch& stretch) const;
   [[nodiscard]] Result<> put_commits(Space& space, const Stretch& stretch,
                                      std::span<const ListedCommit> commits) const;
   [[nodiscard]] Result<> put_point(Space& space, std::string_view name, Lsn position) const;
-  [[nodiscard]] Result<> put_unclear(Space& space, const Stretch& open, const UnclearTimes& times) const;
+  [[nodiscard]] Result<> put_unclear(Space& space, Lsn start, const UnclearTimes& times) const;
+  [[nodiscard]] Result<> put_clock_ceiling(Space& space, WallTime ceiling) const;
   // The stretches that start in this range, with their commits.
   [[nodiscard]] Result<> forget(Space& space, Lsn from, Lsn until) const;
 

@@ -44,6 +44,8 @@ void set_succession(Database& database, Succession succession) {
   database.parts().succession = std::move(succession);
 }
 
+Lsn cover_clock(Database& database) { return database.parts().history->cover_clock(); }
+
 HistoryWindow::HistoryWindow(Database::Parts& database, Primary& primary)
     : database_(database),
       primary_(primary),
@@ -53,6 +55,10 @@ HistoryWindow::HistoryWindow(Database::Parts& database, Primary& primary)
     clock_steps_.push_back({began_at_, database.succession.shown_until});
   if (!is_off()) unlisted_log_ = database.cache.log().retention().hold_all("history window");
   if (!database.options.background_clean_up) return;
+  // Before the first commit. If it fails, the next round tries again.
+  if (!is_off())
+    (void)ceiling_.emplace(database.cache, *primary.space, began_at_, database.succession.shown_until)
+        .renew();
   bool has_work = !is_off();
   if (!has_work) (void)chronicle_.each_stretch([&](const Stretch&) { return std::exchange(has_work, true); });
   if (has_work)
@@ -96,12 +102,21 @@ Result<> HistoryWindow::run_round() {
   const MutexLock lock(mutex_);
   TRY(database_.waits.check_running());
   if (is_off()) return chronicle_.forget(*primary_.space, Lsn(), Lsn::max());
-  Result<> listed = list_new_commits();
+  Result<> listed = move_ceiling();
+  if (listed) listed = list_new_commits();
   if (!listed) open_.reset();
   // A round may fail for want of the room that this log takes.
   unlisted_log_.move_to(open_ ? open_->base : database_.cache.applied());
   TRY(forget_old_stretches());
   return listed;
+}
+
+// It comes down too, or a clock that was once years ahead would have each successor refuse all times.
+Result<> HistoryWindow::move_ceiling() {
+  if (!ceiling_) return {};
+  TRY(ceiling_->renew());
+  const WallTime time = wall_now();
+  return has_noted_unclear_times() ? ceiling_->lower_for(time) : Result<>();
 }
 
 Result<> HistoryWindow::list_new_commits() {
@@ -177,7 +192,7 @@ Result<> HistoryWindow::store_clock_steps(const Stretch& open) {
     watch_clock();
     steps = clock_steps_;
   }
-  for (const UnclearTimes& step : steps) TRY(chronicle_.put_unclear(*primary_.space, open, step));
+  for (const UnclearTimes& step : steps) TRY(chronicle_.put_unclear(*primary_.space, open.start, step));
   const MutexLock lock(clock_mutex_);
   clock_steps_.erase(clock_steps_.begin(), clock_steps_.begin() + std::ssize(steps));
   return {};
@@ -206,10 +221,10 @@ Result<> HistoryWindow::follow_predecessor(const Stretch& open) {
                             [this, latest](const std::stop_token& stop) { await_last_word(latest, stop); });
   }
   if (const auto again = passed_again(word.value_or(Succession::LastWord()), latest))
-    TRY(chronicle_.put_unclear(*primary_.space, open, *again));
+    TRY(chronicle_.put_unclear(*primary_.space, open.start, *again));
   const UnclearTimes given_up{last_kept + 1us, std::max(began_at_, shown_until)};
   if (open.base > cut || TRY(chronicle_.is_unclear(given_up.from, cut + 1))) return {};
-  return chronicle_.put_unclear(*primary_.space, open, given_up);
+  return chronicle_.put_unclear(*primary_.space, open.start, given_up);
 }
 
 std::optional<UnclearTimes> HistoryWindow::passed_again(const Succession::LastWord& word,

@@ -8,6 +8,7 @@
 #include "runtime/sync.h"
 #include "runtime/task.h"
 #include "txn/chronicle.h"
+#include "txn/clock_ceiling.h"
 #include "txn/moment.h"
 #include "txn/transaction.h"
 
@@ -35,6 +36,8 @@ struct Succession {
 
 // Before Database::start_writing().
 void set_succession(Database& database, Succession succession);
+// On a primary: what must be saved before an answer leaves that may tell the time. See ClockCeiling.
+[[nodiscard]] Lsn cover_clock(Database& database);
 
 // It reads the log behind the writers, so a commit does no work for it. Thread-safe.
 class HistoryWindow {
@@ -45,6 +48,7 @@ class HistoryWindow {
   [[nodiscard]] Result<> run_round();
   // Whether the chronicle has all unclear times up to now. If not, a round adds them.
   [[nodiscard]] bool has_noted_unclear_times();
+  [[nodiscard]] Lsn cover_clock() { return ceiling_ ? ceiling_->cover_answer() : Lsn(); }
   // Clean-up must stay behind this.
   [[nodiscard]] Lsn hold() const;
   [[nodiscard]] std::optional<HistoryStart> start() const;
@@ -57,6 +61,7 @@ class HistoryWindow {
   };
 
   void run_in_background(const std::stop_token& stop);
+  Result<> move_ceiling();
   [[nodiscard]] bool is_off() const;
   [[nodiscard]] std::uint64_t affordable_bytes() const;
   Result<> list_new_commits() REQUIRES(mutex_);
@@ -89,6 +94,7 @@ class HistoryWindow {
   const WallTime began_at_ = wall_now();
   const Lsn began_from_;
   std::atomic<bool> follows_predecessor_ = false;
+  std::optional<ClockCeiling> ceiling_;  // Only with a window, and with the task that renews it.
 
   Mutex clock_mutex_;
   ClockReading clock_ GUARDED_BY(clock_mutex_);

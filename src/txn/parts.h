@@ -41,11 +41,13 @@ struct Database::Parts {
   struct alignas(64) Counters {
     std::atomic<std::uint64_t> commits = 0;
     std::atomic<std::uint64_t> rollbacks = 0;
+    std::atomic<int> stamping = 0;  // Commits that may have read the clock, and have no place in the log yet.
   };
 
   Parts(PageCache& its_cache, DatabaseOptions its_options)
       : cache(its_cache), options(std::move(its_options)), waits(options.table_lock_patience) {}
 
+  [[nodiscard]] Counters& counters_of(TransactionId id) { return counters[lane_of(id) % counters.size()]; }
   [[nodiscard]] Result<> admit(bool frees_space) const {
     return options.admit_write ? options.admit_write(frees_space) : Result<>();
   }

@@ -10,7 +10,8 @@
 namespace tideline::txn {
 namespace {
 
-// A commit reads the clock before it takes its place in the log, so times are a little out of order.
+// Up to 0.6.0, a commit read the clock before it took its place in the log, so times were a little out of
+// order.
 constexpr Duration kUsualDisorder = 1s;
 // A standby learns of a commit's listing about half a second after the commit.
 constexpr Duration kPollGap = 20ms;
@@ -81,7 +82,8 @@ class MomentSearch {
     if (!found) return std::nullopt;
     if (found->start != previous_end && time < found->since) return out_of_window();
     // Only a later commit tells a standby that it has all those up to a time.
-    if (found->open()) return on_primary ? present_if_unchanged(*found, Lsn()) : std::nullopt;
+    if (found->open())
+      return on_primary && has_logged_all_until(time) ? present_if_unchanged(*found, Lsn()) : std::nullopt;
 
     const std::vector<ListedCommit> commits = TRY(commits_of(*found));
     latest = {};
@@ -92,6 +94,12 @@ class MomentSearch {
     }
     const auto is_later = [&](const ListedCommit& commit) { return commit.time > time; };
     return view_after(*found, {commits.begin(), std::ranges::find_if(commits, is_later)});
+  }
+
+  // Otherwise a commit with such a time may yet take its place, and a second read of that time would differ.
+  [[nodiscard]] bool has_logged_all_until(WallTime time) const {
+    const auto is_stamping = [](const Database::Parts::Counters& each) { return each.stamping.load() != 0; };
+    return wall_now() > time && std::ranges::none_of(state_.database.counters, is_stamping);
   }
 
   Result<std::vector<ListedCommit>> commits_of(const Stretch& stretch) const {

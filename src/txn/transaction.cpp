@@ -184,18 +184,25 @@ Result<> TransactionState::undo_since(const Savepoint& since) {
 Lsn TransactionState::log_commit() {
   if (notes.in_use()) notes.flush();
   commit_payload.clear();
-  CommitPayload{wall_now(), static_cast<std::uint64_t>(lane.id()), summary.finish()}.encode(commit_payload);
+  CommitPayload{{}, static_cast<std::uint64_t>(lane.id()), summary.finish()}.encode(commit_payload);
   const WriteLatch status(lane.status_page());
   Change change(database.cache);
   change.stamp_position(status, lane.status().offset + offsetof(StatusRecord, commit));
-  if (!meta_page) return change.commit(RecordKind::kCommit, commit_payload);
+  const auto log_with_time = [&] {
+    std::atomic<int>& stamping = database.counters_of(lane.id()).stamping;
+    ++stamping;
+    const Lsn position = change.commit_transaction(commit_payload);
+    --stamping;
+    return position;
+  };
+  if (!meta_page) return log_with_time();
 
   Primary& writable = *database.primary.load();
   const WriteLatch meta(meta_page);
   const std::uint64_t version = load<Meta>(meta.body()).catalog_version + 1;
   change.set(meta, offsetof(Meta, catalog_version), version);
   writable.catalog_state.store(2 * version - 1);
-  const Lsn position = change.commit(RecordKind::kCommit, commit_payload);
+  const Lsn position = log_with_time();
   writable.catalog_commit.store(position);
   writable.catalog_state.store(2 * version);
   return position;
@@ -207,7 +214,7 @@ void TransactionState::end(Lsn commit_or_aborted) {
   if (!shared_rows.empty()) database.primary.load()->shared_rows.release(shared_rows, 0);
   if (lane.started()) {
     Lane& given_up = lane.lane();
-    auto& counters = database.counters[lane_of(lane.id()) % database.counters.size()];
+    auto& counters = database.counters_of(lane.id());
     lane.finish(commit_or_aborted);
     database.waits.rows_released(given_up);
     waiter.transaction.store({}, std::memory_order_relaxed);

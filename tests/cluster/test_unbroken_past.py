@@ -5,7 +5,7 @@ import re
 
 import psycopg
 import pytest
-from harness import STEADY, connect, eventually, position
+from harness import STEADY, connect, eventually, position, sql
 from unarchived_writes import crash, repository_away
 
 from tests.torture.disk import Disk
@@ -186,6 +186,66 @@ def test_so_they_are_once_a_repository_is_back_that_was_away_at_the_start(new_sh
         eventually("the moment is refused", is_refused)
         assert paid_at(shard, pay(shard, 4)) == [1, 2, 3, 4]
         crash(shard, *names)
+
+
+def test_the_past_lacks_later_commits_though_the_clock_goes_back_in_a_crash(new_shard):
+    shard, shown = with_window(new_shard, standbys=0), None
+    shard.run("cluster", "stop", "n1")
+    with contextlib.closing(Disk(shard.dir / "n1", str(shard.dir / "repo"), SHIM)) as machine:
+        shard.run("cluster", "start", "n1", env=machine.environment)
+        shard.primary()
+        pay(shard, 1)
+        conninfo = shard.conninfo()
+        with repository_away(shard):
+            machine["clock_seconds"] = 600  # It stands for ten idle minutes.
+            [(moment,)] = sql(conninfo, "SELECT clock_timestamp()::text")
+            shard.kill("n1")
+        machine["clock_seconds"] = 0
+        shard.run("cluster", "start", "n1", env=machine.environment)
+        shard.primary()
+        pay(shard, 2)
+        machine["clock_seconds"] = 1200
+        with contextlib.suppress(psycopg.errors.InvalidParameterValue):
+            shown = paid_at(shard, moment)
+        shard.run("cluster", "stop", "n1")
+    assert shown in (None, [1])
+
+
+@pytest.mark.parametrize("leads", ["a standby that restarted", "one that heard only the clock that is behind"])
+def test_so_it_does_on_other_machines_while_the_repository_stays_away(new_shard, leads):
+    shard, names = with_window(new_shard, standbys=2), ("n1", "n2", "n3")
+    pay(shard, 1)
+    with contextlib.ExitStack() as stack, repository_away(shard):
+        [(moment,)] = shard.sql("SELECT clock_timestamp()::text")
+        crash(shard, *names)
+        machines = [Disk(shard.dir / name, str(shard.dir / "repo"), SHIM) for name in names]
+        for name, machine in zip(names, machines, strict=True):
+            stack.callback(machine.close)
+            machine["clock_seconds"] = -600
+            shard.run("cluster", "start", name, env=machine.environment)
+        first = shard.primary()
+        pay(shard, 2)
+        if leads != "a standby that restarted":
+            shard.kill(first)
+            shard.primary(other_than=first)
+        for machine in machines:
+            machine["clock_seconds"] = 300
+        with pytest.raises(psycopg.errors.InvalidParameterValue, match="twice"):
+            paid_at(shard, moment)
+        assert paid_at(shard, pay(shard, 3)) == [1, 2, 3]
+        shard.down()
+
+
+def test_no_time_is_refused_after_a_clean_restart_or_a_failover(new_shard):
+    shard = with_window(new_shard, standbys=2)
+    shard.down()
+    shard.run("cluster", "up")
+    assert paid_at(shard, pay(shard, 1)) == [1]
+    old = shard.primary()
+    shard.await_replay()
+    shard.kill(old)
+    shard.primary(other_than=old)
+    assert paid_at(shard, pay(shard, 2)) == [1, 2]
 
 
 def test_log_finds_the_commits_of_a_tables_partitions(lone_node):

@@ -105,6 +105,44 @@ TEST_F(PastTest, ATimeMeansTheCommitsBeforeTheFirstLaterOne) {
   EXPECT_TRUE(fails_with(read(node, wall_now() - 1h), ErrorCode::kInvalid));
 }
 
+TEST_F(PastTest, ATimeShowsEveryCommitThatBearsItThoughWritersRace) {
+  constexpr int kWriters = 8;
+  constexpr int kCommitsEach = 500;
+  Log& log = *node.storage.log;
+  const Lsn start = log.end();
+  std::vector<std::future<void>> writers(kWriters);
+  for (int writer = 0; writer < kWriters; ++writer) {
+    writers[writer] = std::async(std::launch::async, [this, writer] {
+      Client client(node);
+      for (int value = 0; value < kCommitsEach; ++value) {
+        must(client.insert(table, numbered_key(writer * kCommitsEach + value), ""));
+        client.commit();
+      }
+    });
+  }
+  writers.clear();
+  node.clean_up();
+  int missed = 0;
+  must(for_each_record(log, start, log.end(), [&](const Record& record) -> Result<> {
+    if (record.kind != RecordKind::kCommit) return {};
+    Client reader(node);
+    TRY(reader.open().go_back_to(TRY(CommitPayload::decode(record.payload)).time));
+    if (reader.statement().position() < record.end) ++missed;
+    return {};
+  }));
+  EXPECT_EQ(missed, 0);
+}
+
+TEST_F(PastTest, ATimeIsNotAnsweredWhileACommitMayYetBearIt) {
+  put("a", "1");
+  const WallTime time = wall_now();
+  std::atomic<int>& stamping = node.database->parts().counters[0].stamping;
+  ++stamping;
+  EXPECT_TRUE(fails_with(read(node, time), ErrorCode::kInvalid));
+  --stamping;
+  EXPECT_EQ(must(read(node, time))["a"], "1");
+}
+
 TEST_F(PastTest, ATimeThatTheClockPassedTwiceIsRefused) {
   Bytes ahead;
   CommitPayload{wall_now() + 1h}.encode(ahead);

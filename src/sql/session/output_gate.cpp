@@ -1,6 +1,7 @@
 #include "sql/session/output_gate.h"
 
 #include "pages/pages.h"
+#include "txn/history_window.h"
 
 namespace tideline::sql {
 namespace {
@@ -75,6 +76,7 @@ Result<> OutputGate::wait_for_proof() {
   // A standby replays only what is saved. One that is being promoted already has commits of its own.
   if (!runtime_.services.database.writable()) return wait_until_confirmed();
   Log& log = runtime_.services.database.cache().log();
+  runtime_.transaction.depend_on(txn::cover_clock(runtime_.services.database));
   std::optional<Waiting> sample;
   if (++releases_ % kWaitsPerSample == 0) {
     sample.emplace(Wait::kFlush, kWaitsPerSample);
