@@ -63,6 +63,16 @@ Result<bool> RowHistory::keys_changed(RowHeader newest, const RowHeader& seen) {
   return false;
 }
 
+Result<std::optional<std::uint64_t>> RowHistory::count_updates(RowHeader newest, const RowHeader& seen) {
+  std::uint64_t updates = 0;
+  for (RowHeader header = newest; header != seen; header = TRY(before(header)).value_or(RowHeader())) {
+    if (header.writer < view_.decided || header.writer == TransactionId()) return std::nullopt;
+    if (header.is_change()) ++updates;
+    if (header.has(RowHeader::kErased)) updates = 0;  // Later versions are other rows'.
+  }
+  return updates;
+}
+
 Result<RowHeader> RowHistory::last_change(RowHeader newest) {
   RowHeader header = newest;
   while (header.writer >= view_.decided && !header.is_change())

@@ -36,6 +36,8 @@ class RowHistory {
   [[nodiscard]] Result<bool> changed_beneath_holder(RowHeader held, const RowHeader& seen);
   // Whether the row was erased or its keys were changed, after the version that was seen.
   [[nodiscard]] Result<bool> keys_changed(RowHeader newest, const RowHeader& seen);
+  // Those after the version that was seen, and before the row's erasure. Nothing if that version is not met.
+  [[nodiscard]] Result<std::optional<std::uint64_t>> count_updates(RowHeader newest, const RowHeader& seen);
   // The newest version that is more than a lock.
   [[nodiscard]] Result<RowHeader> last_change(RowHeader newest);
   // For a key whose newest version is erased, and is committed or our own.

@@ -43,6 +43,13 @@ Result<bool> Transaction::was_moved_since(const Snapshot& snapshot, TreeId tree,
       .move.has_value();
 }
 
+Result<std::optional<std::uint64_t>> Transaction::updates_since(const Snapshot& snapshot, TreeId tree,
+                                                                const Row& seen) {
+  Row newest;
+  if (!TRY(state_->copy_newest(snapshot.view(), tree, seen.key, seen.leaf, newest))) return std::nullopt;
+  return RowHistory(state_->reader, snapshot.view()).count_updates(header_of(newest.stored), seen.header);
+}
+
 void Transaction::expect(TreeId tree, ByteView key, std::size_t known_bytes) {
   state_->hints.expect(tree, key, known_bytes);
 }

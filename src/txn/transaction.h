@@ -254,6 +254,10 @@ class Transaction {
                                  Fetch fetch = Fetch::kValues);
   // Whether a later write, committed or not, gave the row that the snapshot sees another key.
   [[nodiscard]] Result<bool> was_moved_since(const Snapshot& snapshot, TreeId tree, const Row& seen);
+  // How often it was updated since, committed or not, before anyone erased it. Nothing if that cannot be
+  // told.
+  [[nodiscard]] Result<std::optional<std::uint64_t>> updates_since(const Snapshot& snapshot, TreeId tree,
+                                                                   const Row& seen);
   // Gives the rows of these keys that exist, in that order, and waits for the disk less than get() would.
   // It holds them all in memory, except for large values.
   [[nodiscard]] Result<Cursor> get_many(const Snapshot& snapshot, TreeId tree, std::span<const ByteView> keys,

@@ -60,7 +60,7 @@ def test_a_bad_delete_is_undone_with_its_cascades(new_shard, tmp_path, window, s
         shard.await_archive()
         mistake = shard.json("log", "--min-rows", 1000, "--table", "accounts")[-1]
         words = ["salvage", "accounts", "--before-commit", mistake["lsn"]]
-        words += ["--work-dir", work_dir, "--port", free_ports()]
+        words += ["--work-dir", work_dir, "--port", free_ports(200)]
         found = shard.json(*words)
         shard.sql("".join(table["put_back"] for table in found["tables"]))
     load.check(conninfo)

@@ -211,7 +211,9 @@ def test_the_past_lacks_later_commits_though_the_clock_goes_back_in_a_crash(new_
     assert shown in (None, [1])
 
 
-@pytest.mark.parametrize("leads", ["a standby that restarted", "one that heard only the clock that is behind"])
+@pytest.mark.parametrize(
+    "leads", ["a standby that restarted", "one that heard only the clock that is behind"]
+)
 def test_so_it_does_on_other_machines_while_the_repository_stays_away(new_shard, leads):
     shard, names = with_window(new_shard, standbys=2), ("n1", "n2", "n3")
     pay(shard, 1)

@@ -8,116 +8,12 @@
 #include <set>
 
 #include "cli/output.h"
+#include "cli/salvage/later_links.h"
 #include "cli/salvage/put_back.h"
+#include "cli/salvage/row_fates.h"
 
 namespace tideline::cli {
 namespace {
-
-constexpr std::size_t kKeysAtOnce = 5000;
-
-std::string digest_of(const TextRow& columns) {
-  return fmt::format("md5(ARRAY[t.{}::text]::text)", fmt::join(columns, "::text, t."));
-}
-
-// A relation `k` with these keys in its columns k0, k1 and so on.
-std::string listed(const TextRows& keys, std::size_t width) {
-  TextRow arrays;
-  TextRow names;
-  for (std::size_t part = 0; part < width; ++part) {
-    std::string array;
-    for (const TextRow& key : keys) {
-      array += array.empty() ? "{\"" : ",\"";
-      for (const char letter : key[part]) {
-        if (letter == '"' || letter == '\\') array += '\\';
-        array += letter;
-      }
-      array += '"';
-    }
-    arrays.push_back(sql_literal(array + '}') + "::text[]");
-    names.push_back(fmt::format("k{}", part));
-  }
-  return fmt::format("unnest({}) AS k({})", fmt::join(arrays, ", "), fmt::join(names, ", "));
-}
-
-// A table in one session, with its names for the primary key of the past.
-struct KeyedTable {
-  KeyedTable(SqlConnection& in, const TableShape& shape, const TextRow& names)
-      : session(&in), name(shape.name) {
-    for (const std::string& column : names) key.push_back(*shape.find(&TableShape::Column::name, column));
-  }
-
-  [[nodiscard]] std::string has_listed_key(std::string_view alias) const {
-    TextRow parts;
-    for (const TableShape::Column& column : key)
-      parts.push_back(fmt::format("{}.{} = k.k{}::{}", alias, column.name, parts.size(), column.type));
-    return fmt::format("{}", fmt::join(parts, " AND "));
-  }
-
-  [[nodiscard]] std::string rows(std::string_view alias, const TextRows& keys) const {
-    return fmt::format("{} JOIN {} {} ON {}", listed(keys, key.size()), name, alias, has_listed_key(alias));
-  }
-
-  // An expression of the row of each key. Empty where there is no row.
-  [[nodiscard]] Result<std::map<TextRow, std::string>> look_up(const TextRows& keys,
-                                                               std::string_view expression) const {
-    std::map<TextRow, std::string> found;
-    if (keys.empty()) return found;
-    for (TextRow& row :
-         TRY(session->run(fmt::format("SELECT *, (SELECT {} FROM {} t WHERE {} LIMIT 1) FROM {}", expression,
-                                      name, has_listed_key("t"), listed(keys, key.size()))))) {
-      std::string value = std::move(row.back());
-      row.pop_back();
-      found[row] = std::move(value);
-    }
-    return found;
-  }
-
-  SqlConnection* session;
-  std::string name;
-  std::vector<TableShape::Column> key;
-};
-
-// Where a row is stored, and which write made it.
-struct RowMark {
-  static std::string expression(const TableShape& table, bool with_version) {
-    return fmt::format("{}::text || ' ' || {}", table.partitioned ? "t.tableoid" : table.oid,
-                       with_version ? "t.tideline_version" : "''");
-  }
-
-  RowMark(const TableShape& table, const std::string& value)
-      : holder(value.substr(0, value.find(' '))),
-        file(table.files.contains(holder) ? table.files.at(holder) : ""),
-        version(value.substr(value.find(' ') + 1)),
-        moved(version.ends_with(":moved")) {
-    if (moved) version.erase(version.rfind(':'));
-  }
-
-  std::string holder;  // The OID of its table or partition. Empty if there is no row.
-  std::string file;
-  std::string version;
-  bool moved;  // An UPDATE has since given it another key, or has tried to.
-};
-
-// What has become of a row of the past.
-enum class Fate : std::uint8_t {
-  kGone,
-  kReplaced,       // Deleted, and its key was inserted again.
-  kBack,           // The same, with the contents that it had.
-  kInAnotherFile,  // Its key is, with other contents, after a TRUNCATE or a rewrite. No version compares.
-  kMoved,          // It is probably there under another key.
-  kUpdatedOrReplaced,
-  kUpdated,
-  kUntouched,
-  kAlike,  // It is as it was, but may have been deleted in between.
-};
-
-// By the column tideline_version. It counts a key's lives up to 255, but anew once clean-up has removed it.
-Fate fate_by_versions(std::string_view then, std::string_view now, bool past_is_held) {
-  if (now == then) return Fate::kUntouched;
-  const std::string_view life = then.substr(0, then.find(':') + 1);
-  if (!now.starts_with(life) || now.ends_with(":first")) return Fate::kReplaced;
-  return past_is_held && life != "255:" ? Fate::kUpdated : Fate::kUpdatedOrReplaced;
-}
 
 void append(TextRows& rows, const TextRows& more) { rows.insert(rows.end(), more.begin(), more.end()); }
 
@@ -131,7 +27,11 @@ class LostRows {
     const std::string rows = fmt::format("{} t WHERE ({}\n)", first.table.then.name,
                                          search_.condition.empty() ? "true" : search_.condition);
     TRY(note_attached(first.table));
-    if (search_.condition.empty()) TRY(suspect_emptied_with(first));
+    if (search_.condition.empty()) {
+      TRY(suspect_emptied_with(first));
+      searched_whole_ = emptied_;
+      searched_whole_.insert(&first);
+    }
     if (first.table.then.key.empty()) {
       TRY(take_all(first, rows));
     } else {
@@ -143,6 +43,7 @@ class LostRows {
       TRY(drop_settled_doubts(place));
       TRY(suspect_changed_keys(place));
       TRY(doubt_unfollowed_keys(place));
+      TRY(doubt_later_links(place));
       for (const TableShape::ForeignKey& key : place.table.then.links) TRY(place_of(key.parent));
       if (TRY(TableMatch::read(past_, present_, table, search_.same_history)) != place.table)
         return fail(ErrorCode::kConflict, "{} was altered meanwhile; try again", place.table.then.name);
@@ -156,7 +57,6 @@ class LostRows {
  private:
   using Link = FoundRows::Link;
   using Kind = SalvagedTable FoundRows::*;
-  using ByFate = std::map<Fate, TextRows>;
   // Rows of the past that may be lost.
   struct Suspects {
     FoundRows* place;
@@ -321,7 +221,6 @@ class LostRows {
 
   // Among today's rows `t` with this condition. A narrow search must not fetch the whole table to deny it.
   Result<bool> may_have_new_key(const FoundRows& place, const std::string& condition) {
-    constexpr int kMostNarrowRounds = 20;
     const TableMatch& table = place.table;
     const TextRow key = table.comparable(table.then.key);
     TRY(present_.run(fmt::format("DECLARE keys CURSOR FOR SELECT {} FROM {} t WHERE {} ORDER BY t.{} DESC",
@@ -437,8 +336,8 @@ class LostRows {
     const std::string cursor = fmt::format("suspects{}", pending_.size());
     if (!std::exchange(suspects.has_cursor, true)) {
       TRY(past_.run(fmt::format("DECLARE {} CURSOR FOR SELECT {}, {} FROM {}", cursor,
-                                comma_list(table.key, "t."),
-                                RowMark::expression(table, versioned_.contains(&place)), suspects.from)));
+                                comma_list(table.key, "t."), mark_of_row(table, versioned_.contains(&place)),
+                                suspects.from)));
     }
     TextRows keys = TRY(past_.run(fmt::format("FETCH {} FROM {}", kKeysAtOnce, cursor)));
     if (keys.size() < kKeysAtOnce) {
@@ -503,30 +402,10 @@ class LostRows {
   // Each key is followed by its row's mark.
   Result<ByFate> judge(const FoundRows& place, TextRows keys) {
     const TableMatch& table = place.table;
-    const KeyedTable today(present_, table.target(), table.comparable(table.then.key));
-    const bool versioned = versioned_.contains(&place);
-    std::map<TextRow, std::string> marks;
-    if (!today.key.empty()) marks = TRY(today.look_up(keys, RowMark::expression(table.target(), versioned)));
-    ByFate by_fate;
-    for (TextRow& key : keys) {
-      const RowMark then(table.then, key.back());
-      key.pop_back();
-      if (table.detached.contains(then.holder)) {
-        note_detached(table, then.holder);
-        continue;
-      }
-      const RowMark now(table.target(), marks[key]);
-      Fate fate = Fate::kUpdatedOrReplaced;
-      if (now.holder.empty()) {
-        if (!table.now || !today.key.empty()) fate = Fate::kGone;
-      } else if (now.file != then.file) {
-        fate = Fate::kInAnotherFile;
-      } else if (versioned) {
-        fate = fate_by_versions(then.version, now.version, search_.past_is_held);
-      }
-      if (then.moved && fate != Fate::kUntouched && fate != Fate::kUpdated) fate = Fate::kMoved;
-      by_fate[fate].push_back(std::move(key));
-    }
+    ByFate by_fate =
+        TRY(fates_of(present_, table, std::move(keys), versioned_.contains(&place), search_.past_is_held));
+    for (const TextRow& holder : by_fate[Fate::kDetached]) note_detached(table, holder[0]);
+    const KeyedTable today = KeyedTable::later(present_, table);
     if (!today.key.empty()) TRY(set_equal_rows_apart(place, today, by_fate));
     return by_fate;
   }
@@ -555,6 +434,12 @@ class LostRows {
 
   // Gives the keys that were new. A row can refer to several lost ones.
   Result<TextRows> store_new(FoundRows& place, Kind kind, const TextRows& keys) {
+    TextRows stored = TRY(not_stored(place, kind, keys));
+    if (!stored.empty()) TRY(store(place, kind, in_past(place).rows("t", stored)));
+    return stored;
+  }
+
+  Result<TextRows> not_stored(const FoundRows& place, Kind kind, const TextRows& keys) {
     const TableShape& table = place.table.then;
     std::set<TextRow> fresh(keys.begin(), keys.end());
     for (const auto& [oid, other] : places_) {
@@ -566,9 +451,28 @@ class LostRows {
         if (!stored.empty()) fresh.erase(key);
       }
     }
-    TextRows stored(fresh.begin(), fresh.end());
-    if (!stored.empty()) TRY(store(place, kind, in_past(place).rows("t", stored)));
-    return stored;
+    return TextRows(fresh.begin(), fresh.end());
+  }
+
+  Result<TextRows> not_found(const FoundRows& place, TextRows keys) {
+    for (const Kind kind : {&FoundRows::lost, &FoundRows::back, &FoundRows::doubtful})
+      keys = TRY(not_stored(place, kind, keys));
+    return keys;
+  }
+
+  Result<> doubt_later_links(const FoundRows& parent) {
+    if (parent.lost.rows + parent.back.rows == 0) return {};
+    for (const TableShape::ForeignKey& key : *TRY(referrers_of(parent))) {
+      const FoundRows& child = *TRY(place_of(key.table));
+      const TableShape& table = child.table.then;
+      if (table.key.empty()) {
+        TRY(note_keyless(table.name, table.name + " t"));
+      } else if (!key.cleared.empty() || !searched_whole_.contains(&child)) {
+        const std::string doubt = TRY(later_links_.doubt_of(child, key, parent, versioned_.contains(&child)));
+        if (!doubt.empty()) found_.doubts.insert(doubt);
+      }
+    }
+    return {};
   }
 
   Result<> store(FoundRows& place, Kind kind, const std::string& rows) {
@@ -602,7 +506,8 @@ class LostRows {
       parts.push_back(column.name + ' ' + column.type);
     }
     if (!created.key.empty()) parts.push_back(fmt::format("PRIMARY KEY ({})", comma_list(created.key)));
-    TRY(present_.run(fmt::format("CREATE TABLE {} ({})", created.name, comma_list(parts))));
+    // It is logged all the same. But no publication has it, so it stops no subscriber that lacks it.
+    TRY(present_.run(fmt::format("CREATE UNLOGGED TABLE {} ({})", created.name, comma_list(parts))));
     return created;
   }
 
@@ -633,6 +538,8 @@ class LostRows {
   std::set<const FoundRows*> versioned_;
   std::set<const FoundRows*> have_gone_keys_;
   std::set<const FoundRows*> emptied_;  // Or only rewritten, which looks the same.
+  std::set<const FoundRows*> searched_whole_;
+  LaterLinks later_links_{past_, present_, search_, std::bind_front(&LostRows::not_found, this)};
   std::map<const FoundRows*, std::vector<TableShape::ForeignKey>> referrers_;
   std::map<const FoundRows*, std::set<std::string>> unfollowed_;  // The old tables that new keys lead to.
   std::map<const FoundRows*, std::set<TextRow>>

@@ -1,6 +1,7 @@
 // Finds the rows that one session sees and another lacks, and copies them into a new schema of the second.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "cli/salvage/sql_connection.h"
@@ -14,6 +15,9 @@ struct LossSearch {
   // By the present's node, where no row deleted since has then left without trace.
   bool past_is_held = false;
   bool same_history = true;  // Else the past may be one that a rollback gave up.
+  // Gives a session at the moment after the commit that was named as the mistake, or else null. It may be
+  // slow.
+  std::function<SqlConnection*()> open_after_commit = [] { return nullptr; };
 };
 
 struct SalvagedTable {

@@ -31,18 +31,6 @@ std::string insertion(const FoundRows& found) {
                      comma_list(into), comma_list(from), found.lost.stored_in);
 }
 
-// A literal, perhaps with a cast.
-bool is_constant(std::string_view expression) {
-  std::string unquoted;
-  for (bool in_quotes = false; const char letter : expression) {
-    if (letter == '\'') in_quotes = !in_quotes;
-    if (letter != '\'' && !in_quotes) unquoted += letter;
-  }
-  const std::string value = unquoted.substr(0, unquoted.rfind("::"));
-  return value == "NULL" || value == "true" || value == "false" ||
-         value.find_first_not_of(".0123456789") == std::string::npos;
-}
-
 // Other numbers were given by hand. They would use the sequence up, or put it out of step.
 std::string may_be_drawn(const TableShape::Column& column, const std::string& name) {
   std::string test = fmt::format("{} {} {}", name, column.step.starts_with('-') ? '>' : '<', column.limit);

@@ -52,6 +52,23 @@ Result<std::optional<SqlConnection>> open_past(const std::string& primary, const
   return std::nullopt;
 }
 
+struct Moment {
+  std::optional<PassingCopy> copy;  // Unless the history window holds it.
+  std::optional<SqlConnection> session;
+};
+
+Result<> open_moment(Moment& moment, const SalvageFlags& flags, const ShardLink& link,
+                     const std::string& primary, const TargetFlags& target, std::uint64_t port) {
+  const Spellings spelt = TRY(spell(target));
+  moment.session = TRY(open_past(primary, spelt.as_of));
+  if (moment.session) return {};
+  TRY(RepoChoice{.shard = flags.shard}.open_current());  // The copy asks no node.
+  moment.session = TRY(SqlConnection::open(
+      TRY(moment.copy.emplace(flags.work_dir).start(link.config(), spelt.options, port))));
+  TRY(moment.session->run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"));
+  return {};
+}
+
 bool is_sure(const Salvage& found) { return found.doubts.empty() && found.differences.empty(); }
 
 void print_for_programs(const Salvage& found, bool from_copy) {
@@ -110,7 +127,7 @@ void print_for_people(const Salvage& found) {
 }
 
 Result<> salvage(const SalvageFlags& flags) {
-  const Spellings target = TRY(spell(flags.target));
+  TRY(spell(flags.target));
   const ShardLink link = TRY(ShardLink::open(flags.shard));
   const Survey survey = link.survey();
   const std::string primary = conninfo(link.config(), {TRY(survey.require_primary()), 1});
@@ -119,21 +136,29 @@ Result<> salvage(const SalvageFlags& flags) {
   if (!TRY(present.run("SELECT 1 FROM pg_namespace WHERE nspname = " + sql_literal(schema))).empty())
     return fail(ErrorCode::kExists, "the schema {} exists; drop it, or name another with --into", schema);
 
-  std::optional<PassingCopy> copy;
-  std::optional<SqlConnection> past = TRY(open_past(primary, target.as_of));
-  if (!past) {
-    TRY(RepoChoice{.shard = flags.shard}.open_current());  // The copy asks no node.
-    past = TRY(SqlConnection::open(
-        TRY(copy.emplace(flags.work_dir).start(link.config(), target.options, flags.port))));
-    TRY(past->run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"));
-  }
+  Moment past;
+  TRY(open_moment(past, flags, link, primary, flags.target, flags.port));
   TRY(present.run("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE; SET tideline.confirm = 'commit'"));
   LossSearch search = flags.search;
-  search.past_is_held = !copy;
+  search.past_is_held = !past.copy;
   search.same_history = flags.target.backup.empty() && flags.target.timeline.empty();
-  const Salvage found = TRY(copy_lost_rows(*past, present, search));
+  std::optional<Moment> after_commit;
+  if (const std::optional<Lsn> commit = flags.target.before_commit) {
+    search.open_after_commit = [&, commit]() -> SqlConnection* {
+      TargetFlags later = flags.target;
+      later.before_commit.reset();
+      later.lsn = commit;
+      const auto opened = open_moment(after_commit.emplace(), flags, link, primary, later,
+                                      flags.port + LocalShard::kPortCount);
+      if (!opened)
+        note(fmt::format("The moment after that commit cannot be read: {}",
+                         printable(opened.error().message)));
+      return opened ? &*after_commit->session : nullptr;
+    };
+  }
+  const Salvage found = TRY(copy_lost_rows(*past.session, present, search));
   TRY(present.run(found.tables.empty() ? "ROLLBACK" : "COMMIT"));
-  flags.json ? print_for_programs(found, copy.has_value()) : print_for_people(found);
+  flags.json ? print_for_programs(found, past.copy.has_value()) : print_for_people(found);
   if (is_sure(found)) return {};
   return fail(ErrorCode::kConflict, "{}, but the result is not certain; see docs/recovery.md. {}",
               found.tables.empty() ? "no lost row was found" : "the rows are stored in the schema " + schema,
@@ -154,7 +179,7 @@ void add_salvage_command(Command program) {
   command
       .option("--work-dir DIR", flags.work_dir,
               "Where a copy from the repository may live; /var/tmp by default")
-      .option("--port P", flags.port, "That copy uses loopback ports P to P+99; 6900 by default")
+      .option("--port P", flags.port, "Copies use loopback ports P to P+199; 6900 by default")
       .shard(flags.shard)
       .json(flags.json)
       .run([&flags] { return salvage(flags); });

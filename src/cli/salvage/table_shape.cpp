@@ -140,6 +140,17 @@ Result<bool> understands(SqlConnection& session, const std::string& query) {
   return answer.has_value();
 }
 
+bool is_constant(std::string_view expression) {
+  std::string unquoted;
+  for (bool in_quotes = false; const char letter : expression) {
+    if (letter == '\'') in_quotes = !in_quotes;
+    if (letter != '\'' && !in_quotes) unquoted += letter;
+  }
+  const std::string value = unquoted.substr(0, unquoted.rfind("::"));
+  return value == "NULL" || value == "true" || value == "false" ||
+         value.find_first_not_of(".0123456789") == std::string::npos;
+}
+
 std::string comma_list(const TextRow& names, std::string_view prefix) {
   std::string list;
   for (const std::string& name : names) list += fmt::format("{}{}{}", list.empty() ? "" : ", ", prefix, name);

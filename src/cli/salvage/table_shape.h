@@ -66,6 +66,9 @@ struct TableShape {
 // Whether the session knows all that the query names. Its transaction goes on either way.
 [[nodiscard]] Result<bool> understands(SqlConnection& session, const std::string& query);
 
+// A literal, perhaps with a cast.
+[[nodiscard]] bool is_constant(std::string_view expression);
+
 // Such as "t.a, t.b" for the prefix "t.".
 [[nodiscard]] std::string comma_list(const TextRow& names, std::string_view prefix = {});
 

@@ -21,10 +21,9 @@ Value identify_row(const Call& call) {
   return call.keep(key.append(bytes_of(checksum)));
 }
 
-// Of the row with this table's oid and this key: `LIFE:WRITE`, and `:first` if that write found no trace of
-// the key. In the past, `:moved` follows if the row was later given another key.
-// Volatile, since it takes a snapshot of its own.
-Value describe_version(const Call& call) {
+// Gives `describe` the row with this table's oid and this key. Volatile, since it takes a snapshot of its
+// own.
+Value with_row(const Call& call, const auto& describe) {
   Runtime& runtime = call.environment().session();
   const Table* const table = runtime.catalog().find_table(call.oid(0));
   const Index* const primary = table != nullptr ? table->primary_key() : nullptr;
@@ -32,24 +31,52 @@ Value describe_version(const Call& call) {
   Bytes key;
   for (std::size_t at = 1; const KeyPart& part : primary->parts)
     append_key(part.type, call[at++], part.order, key);
-  txn::Transaction& transaction = runtime.transaction;
   txn::Row row;
-  const txn::Snapshot snapshot = must(transaction.snapshot());
-  if (!must(transaction.get(snapshot, table->tree, key, row, txn::Fetch::kKeys))) return {};
-  const txn::RowHeader& header = row.header;
-  const bool moved = runtime.mode.in_past() && must(transaction.was_moved_since(snapshot, table->tree, row));
-  return call.keep(fmt::format("{}:{}.{}.{}{}{}", header.life, std::to_underlying(header.writer),
-                               PageNumber{header.undo.page}, int{header.undo.offset},
-                               header.has(txn::RowHeader::kFirst) ? ":first" : "", moved ? ":moved" : ""));
+  const txn::Snapshot snapshot = must(runtime.transaction.snapshot());
+  if (!must(runtime.transaction.get(snapshot, table->tree, key, row, txn::Fetch::kKeys))) return {};
+  return describe(runtime, snapshot, table->tree, row);
 }
 
-// For `tideline salvage`, which must tell an update from a deletion and an insertion.
-ExprPtr version_column(const Relation& relation, const std::function<ExprPtr(std::size_t)>& reference) {
-  static const Function function{.name = "TIDELINE_VERSION",
-                                 .result = TypeId::kText,
-                                 .body = describe_version,
-                                 .volatility = Volatility::kVolatile};
-  Expr call{.kind = ExprKind::kCall, .type = TypeId::kText, .function = &function};
+// `LIFE:WRITE`, and `:first` if that write found no trace of the key. In the past, `:moved` follows if the
+// row was later given another key.
+Value describe_version(const Call& call) {
+  return with_row(call, [&](Runtime& runtime, const txn::Snapshot& snapshot, TreeId tree,
+                            const txn::Row& row) {
+    const txn::RowHeader& header = row.header;
+    const bool moved =
+        runtime.mode.in_past() && must(runtime.transaction.was_moved_since(snapshot, tree, row));
+    return call.keep(fmt::format("{}:{}.{}.{}{}{}", header.life, std::to_underlying(header.writer),
+                                 PageNumber{header.undo.page}, int{header.undo.offset},
+                                 header.has(txn::RowHeader::kFirst) ? ":first" : "", moved ? ":moved" : ""));
+  });
+}
+
+Value count_later_updates(const Call& call) {
+  return with_row(call, [](Runtime& runtime, const txn::Snapshot& snapshot, TreeId tree,
+                           const txn::Row& row) {
+    if (!runtime.mode.in_past()) return Value();
+    const std::optional<std::uint64_t> updates = must(runtime.transaction.updates_since(snapshot, tree, row));
+    return updates ? Value::integer(static_cast<std::int64_t>(*updates)) : Value();
+  });
+}
+
+// For `tideline salvage`, which must tell what has become of a row. Null for any other name.
+const Function* function_of_row(std::string_view column) {
+  static const Function version{.name = "TIDELINE_VERSION",
+                                .result = TypeId::kText,
+                                .body = describe_version,
+                                .volatility = Volatility::kVolatile};
+  static const Function later_updates{.name = "TIDELINE_LATER_UPDATES",
+                                      .result = TypeId::kInt8,
+                                      .body = count_later_updates,
+                                      .volatility = Volatility::kVolatile};
+  if (column == "tideline_version") return &version;
+  return column == "tideline_later_updates" ? &later_updates : nullptr;
+}
+
+ExprPtr call_with_key(const Function& function, const Relation& relation,
+                      const std::function<ExprPtr(std::size_t)>& reference) {
+  Expr call{.kind = ExprKind::kCall, .type = function.result, .function = &function};
   call.args.push_back(relation.has_tableoid()
                           ? reference(relation.visible_columns())
                           : make_constant(TypeId::kOid, Value::integer(relation.table->oid)));
@@ -66,8 +93,9 @@ ExprPtr system_column(const QueryScope& scope, Relation& relation, std::string_v
   if (name == "xmax" && relation.xmax && !is_outer) return make_column(TypeId::kOid, *relation.xmax);
   if (relation.table == nullptr) return nullptr;
   const Index* key = relation.table->primary_key();
-  if (name == "tideline_version" && key != nullptr && scope.planning.view_recorder == nullptr)
-    return version_column(relation, reference);
+  const Function* const of_row = function_of_row(name);
+  if (of_row != nullptr && key != nullptr && scope.planning.view_recorder == nullptr)
+    return call_with_key(*of_row, relation, reference);
   if (name != "ctid") return nullptr;
   if ((key == nullptr && relation.xmax) || scope.planning.view_recorder != nullptr)
     throw unsupported("ctid in a view, or of a new row without a primary key,");
