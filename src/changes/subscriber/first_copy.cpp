@@ -116,12 +116,12 @@ class Copier {
         " SELECT c.oid, relfilenode FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
         " WHERE nspname = {1} AND relname = {2}"
         " UNION SELECT c.oid, relfilenode FROM past JOIN pg_inherits ON inhparent = past.oid"
-        " JOIN pg_class c ON c.oid = inhrelid AND relispartition),"
+        " JOIN pg_class c ON c.oid = inhrelid AND {3}),"
         " present (oid) AS (SELECT {0}::regclass::oid UNION SELECT relid::oid FROM pg_partition_tree({0}))"
         " SELECT FROM past FULL JOIN present USING (oid)"
         " WHERE present.oid IS NULL OR file IS DISTINCT FROM coalesce(pg_relation_filenode(oid), 0)",
         sql::quote_literal(quoted_name(table.name)), sql::quote_literal(table.name.first),
-        sql::quote_literal(table.name.second));
+        sql::quote_literal(table.name.second), is_attached_partition(link_));
     if (link_.query(differences).empty()) return;
     throw SqlError(sql::sqlstate::kSerializationFailure,
                    "the publisher rewrote table {} before its copy began", quoted_name(table.name));
@@ -227,9 +227,28 @@ void describe(PublisherLink& link, const sql::Subscription& subscription, std::v
   }
 }
 
+// PostgreSQL may give up a slot that nobody has used for a while, and a copy can take hours. Moving the slot
+// to where it is counts as a use.
+Task keep_slot_in_use(PublisherLink& link, const std::string& slot) {
+  const Duration limit = link.time_limit("idle_replication_slot_timeout");
+  if (limit == Duration()) return {};
+  return start_task("sub-slot", [&link, &slot, limit](const std::stop_token& stop) {
+    do {
+      try {
+        link.query(
+            "SELECT pg_replication_slot_advance(slot_name, confirmed_flush_lsn) FROM pg_replication_slots"
+            " WHERE NOT active AND slot_name = " +
+            sql::quote_literal(slot));
+      } catch (const SqlError&) {
+        return;  // The copy goes on, and the stream's start meets the same error.
+      }
+    } while (sleep_for(limit / 4, stop));
+  });
+}
+
 }  // namespace
 
-void copy_new_tables(const Assignment& assignment, LocalSession& session,
+void copy_new_tables(const Assignment& assignment, LocalSession& session, PublisherLink& idle_link,
                      const sql::PublisherPosition& stream) {
   const sql::CatalogPtr catalog = session.runtime().latest_catalog();
   std::vector<TableToCopy> tables = tables_to_copy(assignment.subscription, session, *catalog);
@@ -256,6 +275,7 @@ void copy_new_tables(const Assignment& assignment, LocalSession& session,
     snapshot.tail =
         read_tail(assignment, std::move(exporter), stream.position, snapshot.position, session.ended());
   }
+  const Task slot_user = keep_slot_in_use(idle_link, assignment.subscription.slot);
 
   const auto finish = [&](Copier& copier, const TableToCopy& table) {
     sql::PublisherPosition copied = snapshot;

@@ -17,8 +17,8 @@ std::set<sql::Oid> read_kin(PublisherLink& link, sql::Oid table, std::string_vie
   const std::string text = fmt::format(
       "WITH RECURSIVE kin (member) AS (SELECT {}::oid UNION SELECT {} FROM kin JOIN pg_inherits ON {} = "
       "member"
-      " JOIN pg_class c ON c.oid = inhrelid AND relispartition) SELECT member FROM kin",
-      table, wanted, known);
+      " JOIN pg_class c ON c.oid = inhrelid AND {}) SELECT member FROM kin",
+      table, wanted, known, is_attached_partition(link));
   std::set<sql::Oid> kin;
   for (const std::vector<std::string>& row : link.query(text, 1)) kin.insert(oid_in(row[0]));
   return kin;
@@ -67,6 +67,10 @@ std::string quoted_list(std::span<const std::string> names) {
     list += '"';
   }
   return list;
+}
+
+std::string_view is_attached_partition(const PublisherLink& link) {
+  return link.major_version() >= 14 ? "relispartition AND NOT inhdetachpending" : "relispartition";
 }
 
 std::string quoted_name(const sql::Subscriber::TableName& name) {

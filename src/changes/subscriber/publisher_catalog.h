@@ -20,6 +20,9 @@ using RemoteTables = std::map<sql::Subscriber::TableName, RemoteTable>;
 // "a", "b". Always in quotes, as the two sides may reserve different words.
 [[nodiscard]] std::string quoted_list(std::span<const std::string> names);
 
+// A condition on pg_inherits and the child's pg_class. One whose DETACH CONCURRENTLY is pending has left.
+[[nodiscard]] std::string_view is_attached_partition(const PublisherLink& link);
+
 // Throws if one does not exist. PostgreSQL would only warn, and send none of its changes.
 void require_publications(PublisherLink& link, const sql::Subscription& subscription);
 [[nodiscard]] RemoteTables read_published_tables(PublisherLink& link, const sql::Subscription& subscription);

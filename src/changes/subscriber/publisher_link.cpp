@@ -77,9 +77,12 @@ auto abandonable(const std::stop_token& stop, Call call) {
 }
 
 // A publisher only warns of a publication that did not exist when a change was made, and goes on.
+// PostgreSQL uses the same code while it merely waits for a standby. No locale changes the function's name.
 void note_omission(void* omission, const PGresult* notice) {
-  if (one_line(PQresultErrorField(notice, PG_DIAG_SQLSTATE)) == sql::sqlstate::kNotInPrerequisiteState)
-    *static_cast<std::string*>(omission) = one_line(PQresultErrorField(notice, PG_DIAG_MESSAGE_PRIMARY));
+  const auto field = [&](int code) { return one_line(PQresultErrorField(notice, code)); };
+  if (field(PG_DIAG_SQLSTATE) == sql::sqlstate::kNotInPrerequisiteState &&
+      field(PG_DIAG_SOURCE_FUNCTION) != "StandbySlotsHaveCaughtup")
+    *static_cast<std::string*>(omission) = field(PG_DIAG_MESSAGE_PRIMARY);
 }
 
 }  // namespace
@@ -113,6 +116,19 @@ PublisherLink::PublisherLink(const std::string& conninfo, const std::string& app
       "SET idle_in_transaction_session_timeout = 0; SET client_min_messages = notice");
   if (major_version() >= 14) query("SET idle_session_timeout = 0");
   if (major_version() >= 17) query("SET transaction_timeout = 0");
+  // While PostgreSQL passes over a commit's unwanted rows, it hears questions only once in half that time.
+  if (kind == Kind::kReplication)
+    longest_silence_ = std::max(longest_silence_, time_limit("wal_sender_timeout"));
+}
+
+Duration PublisherLink::time_limit(std::string_view setting) {
+  if (is_tideline()) return {};
+  const Rows rows = query(
+      "SELECT setting::int8 * CASE unit WHEN 'min' THEN 60000 WHEN 's' THEN 1000 ELSE 1 END"
+      " FROM pg_settings WHERE name = " +
+          sql::quote_literal(setting),
+      1);
+  return 1ms * (rows.empty() ? 0 : std::stoll(rows[0][0]));
 }
 
 PublisherLink::Host PublisherLink::host() const {

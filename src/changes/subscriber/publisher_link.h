@@ -44,6 +44,10 @@ class PublisherLink {
   [[nodiscard]] std::string_view parameter(const char* name) const;
   [[nodiscard]] bool is_standby() const { return parameter("in_hot_standby") == "on"; }
   [[nodiscard]] bool is_tideline() const { return parameter("server_version").contains("Tideline"); }
+  // One of PostgreSQL's settings. Zero if it is off, or the publisher lacks it.
+  [[nodiscard]] Duration time_limit(std::string_view setting);
+  // A stream that answers no question for longer is dead.
+  [[nodiscard]] Duration longest_silence() const { return longest_silence_; }
 
   // Gives the rows of the last statement, which must have at least so many columns.
   Rows query(const std::string& text, int columns = 0);
@@ -68,6 +72,7 @@ class PublisherLink {
   std::unique_ptr<std::string> omission_ = std::make_unique<std::string>();
   std::shared_ptr<pg_conn> connection_;
   bool streams_ = false;  // A stream's reader judges silence itself.
+  Duration longest_silence_ = 60s;
   Duration silence_{};
   Duration silence_before_probe_{};
   std::unique_ptr<char, void (*)(void*)> message_;

@@ -149,8 +149,8 @@ class StreamReceiver {
 
   void look_around() {
     looked_at_ = now();
-    if (looked_at_ > heard_at_ + kLongestSilence)
-      throw SqlError(kConnectionFailure, "the publisher has been silent for a minute");
+    if (looked_at_ > heard_at_ + link_.longest_silence())
+      throw SqlError(kConnectionFailure, "the publisher has been silent for a minute or more");
     // Even log without changes is confirmed only once that is stored. So a slot that is ahead proves a gap.
     if (!open_commit_ && passed_ > stored_.position && looked_at_ >= stored_at_ + kIdleStoreGap) {
       session_.begin();

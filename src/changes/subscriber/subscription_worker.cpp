@@ -90,7 +90,7 @@ Lsn require_no_gap(const Assignment& assignment, const std::stop_token& stop, Ls
     shown.failed_before = std::min(shown.failed_before, present.position);
     if (shown.error && shown.error->sqlstate == kConnectionFailure) shown.error.reset();
   });
-  copy_new_tables(assignment, session, stored);
+  copy_new_tables(assignment, session, link, stored);
   start_stream(link, subscription, stored.position, stored.tail);
   if (!shard_slot) stored.timeline = present.timeline;
   if (shard_slot && note_followed(*shard_slot, stored)) {

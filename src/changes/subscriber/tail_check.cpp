@@ -45,7 +45,7 @@ sql::StreamTail skim_stream(PublisherLink link, const sql::Subscription& subscri
   sql::StreamTail tail;
   start_stream(link, subscription, from, tail);
   Instant heard_at = now();
-  for (Instant asked_at = now(); now() < heard_at + kLongestSilence;) {
+  for (Instant asked_at = now(); now() < heard_at + link.longest_silence();) {
     if (now() > asked_at + 100ms) {
       Bytes question;
       constexpr std::uint64_t kNone = 0;

@@ -9,7 +9,6 @@ namespace tideline::changes {
 
 // The evidence may go as the publisher writes more, so this one disables the subscription.
 inline constexpr sql::SqlState kPublisherWentBack = "55T01";
-inline constexpr Duration kLongestSilence = 60s;
 inline constexpr std::string_view kCopyAnew = "Drop the subscription, empty its tables, and create it again.";
 
 // A stream under other publications, or another `origin`, has other commits. So it cannot check such a tail.
