@@ -17,6 +17,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Row notes](row-notes.md) | How changed rows get into the log for the stream of changes, and what that costs |
 | [Replication slots](replication-slots.md) | Slots as rows, one reader for each, and keeping 0.4.0 out |
 | [Subscriptions](subscriptions.md) | How another database's changes are copied, applied and confirmed |
+| [A slot's identity](slot-identity.md) | How a subscriber knows that a shard's slot continues the log that it followed |
 | [Confirming at the commit](confirming-at-commit.md) | The busiest account with a standby 1 ms away |
 | [Order on the links](order-on-links.md) | Commits first, then the archive and rejoins, then backups |
 
@@ -131,6 +132,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Absent pages](absent-pages.md) | How a node serves before it has its pages |
 | [Reads beside a fill](reads-beside-a-fill.md) | To fetch absent pages together, and ahead of the filler |
 | [Reading the past](reading-the-past.md) | How a moment is found among old versions, what a window costs, and how rows are salvaged |
+| [A ceiling of the clock](clock-ceiling.md) | How a successor knows which times a crashed primary may have shown |
 | [A second repository](second-repository.md) | An archiver for each, a copier for backups, and pins |
 | [Backups that outlive the log](backups-that-outlive-the-log.md) | That their own log stays in the archive |
 | [A shard that follows](a-shard-that-follows.md) | That every node replays the archive, and a promotion is a forced failover |

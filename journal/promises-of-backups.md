@@ -61,7 +61,7 @@ A reader compared the manual of 0.5.0 with the brief and with earlier manuals. W
 | What the reader found | Outcome |
 |---|---|
 | `salvage` misses a key that was inserted again | Fixed: such rows are `Back` or `Doubtful` |
-| `salvage` includes too much, and fires triggers | Only a person knows which deletion was right, and the command only prints statements. What is open is in `test_open_salvage.py` |
+| `salvage` includes too much, and fires triggers | Only a person knows which deletion was right, and the command only prints statements |
 | A restore from a repository that is behind | See the first table |
 | A position that two histories have | Not a bug. It means the present history, as `log` prints it, and the plan names the other |
 | An incremental that failed verification | [Fixed](bugs/restore-used-a-doubted-incremental.md) |

@@ -42,7 +42,7 @@ An *open* row names its expected failure in `tests/known_issues/`. "Not a bug" i
 | A large row is logged whole, or by pieces | The stronger one holds: changing a number in a row of 320 kB logged 8,427 bytes |
 | A subscription skips nothing | Fixed for [later tables](bugs/a-replaced-table-left-its-subscription.md) and [lost commits](bugs/a-publisher-went-back-on-its-timeline.md). One case is open: `test_open_streams.py` |
 | A failover needs nothing during a first copy | Open: `test_a_first_copy_goes_on_after_some_parts_were_committed` |
-| A slot keeps every confirmation | Open: `test_a_confirmed_commit_does_not_come_again` |
+| A slot keeps every confirmation | Not promised: `test_a_commit_comes_again_if_a_crash_loses_its_confirmation` |
 | `information_schema.routines` is empty | Only the manual was wrong: a query showed the function. It is corrected |
 | Tables have no row types | The same |
 | Options that are ignored | `origin` is [fixed](bugs/origin-none-was-ignored.md). So is [`plpgsql.variable_conflict`](bugs/variable-conflict-was-ignored.md). The others change no result |

@@ -478,6 +478,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [One passing answer of S3 failed a backup, or a whole turn](passing-s3-answers-failed-backups.md)
 - [After a rollback, the past was answered wrongly](past-ignored-a-rollback.md)
 - [The past missed a payment after a step of the clock](past-missed-a-step-of-the-clock.md)
+- [The past missed a commit that bore exactly that time](past-missed-a-commit-of-exactly-that-time.md)
 - [A bound such as {06} in a pattern was read as text](pattern-bound-was-read-as-text.md)
 - [Under `pause`, a damaged page that a query meets leaves no primary](paused-primary-meets-damage.md)
 - [Under `pause`, a primary did not mend a damaged page](paused-primary-was-not-mended.md)
@@ -612,7 +613,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Salvage missed a table that was attached since](salvage-missed-an-attached-table.md)
 - [Salvage missed renamed labels inside other types](salvage-missed-labels-inside-other-types.md)
 - [Salvage missed rows that a TRUNCATE took](salvage-missed-truncated-rows.md)
-- [Salvage misses a row that was linked after the moment (open)](salvage-misses-a-row-that-was-linked-later.md)
+- [Salvage misses a row that was linked after the moment](salvage-misses-a-row-that-was-linked-later.md)
 - [Salvage put old units back](salvage-put-old-units-back.md)
 - [Salvage overwrote a later link, and left others cleared](salvage-restored-the-wrong-links.md)
 - [Salvage took names for identity](salvage-took-names-for-identity.md)

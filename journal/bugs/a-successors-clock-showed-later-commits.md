@@ -8,4 +8,4 @@
 - **Test.** `test_times_that_a_successors_clock_passes_again_are_refused`.
 - **Cost.** A message of 16 bytes for each heartbeat, between nodes that both know it.
 - **What is left.** After a crash, a successor that has restarted knows only the commits, and so does one that followed 0.5.0.
-  A primary that crashed at its last commit leaves the same disks as one that answered reads for a minute more. `tests/known_issues/test_open_clocks.py` shows it.
+  A primary that crashed at its last commit leaves the same disks as one that answered reads for a minute more. [A ceiling of the clock](../clock-ceiling.md) closed that.

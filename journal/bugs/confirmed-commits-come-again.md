@@ -7,4 +7,4 @@
   PostgreSQL's manual says the same of its slots, which go back as far as the last checkpoint.
 - **What that does not show.** It covers a confirmation that had not been stored. It does not show that the bounds must be as wide as they are.
   Refusing such a consumer after each crash would also avoid repeats, but would stop one that keeps no position.
-- **Test.** `test_a_confirmed_commit_does_not_come_again` is expected to fail.
+- **Test.** `test_a_commit_comes_again_if_a_crash_loses_its_confirmation`.

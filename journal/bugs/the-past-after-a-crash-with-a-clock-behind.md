@@ -1,6 +1,6 @@
 # The past showed later commits after a crash, with a clock that was behind
 
-- **Found by** reading [the fix for steps of the clock](past-missed-a-step-of-the-clock.md). A part is open.
+- **Found by** reading [the fix for steps of the clock](past-missed-a-step-of-the-clock.md).
 - **How it showed.** A node crashed, and started with its clock ten minutes behind. A time between its last commit and the crash then showed a later payment.
 - **Cause.** Only the times up to the last commit counted as passed twice. A standby that ran on knows the old primary's clock, but one that restarted does not.
 - **Fix.** Such a node reads the last pulse in the repository, which 0.5.0 writes too. If its clock is behind that pulse or the last commit, times are refused until the pulse would have counted as stopped.
@@ -18,11 +18,13 @@
 - **Test.** `test_so_they_are_once_a_repository_is_back_that_was_away_at_the_start`.
 - **Cost.** One read of the pulses twice a second until the repository answers.
 
-## What is left
+## What was left
+
+[A ceiling of the clock](../clock-ceiling.md) has since closed all of this. The proof below forgets that the primary can store something before it is needed.
 
 Pulses fail while the repository is away. In run A the primary crashes at its last pulse. In run B it idles for ten more minutes first, and the next one's clock is ten minutes behind.
 The successor, which was down meanwhile, finds the same bytes and the same time in both. So it cannot refuse those minutes in B alone. The same holds for the seconds since the last pulse.
-`test_the_past_lacks_later_commits_though_the_clock_goes_back_in_a_crash` is expected to fail.
+`test_the_past_lacks_later_commits_though_the_clock_goes_back_in_a_crash` showed it.
 
 **Second reading: it holds for a successor on another machine, which was down meanwhile,** if etcd is away too or is told no time. It does not cover these, which are open by choice:
 

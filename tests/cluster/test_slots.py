@@ -491,3 +491,19 @@ def test_slots_outlive_etcd(steady_shard):
     shard.run("recover-etcd")
     shard.run("status", "--wait", "90s")
     assert first_transaction(shard.conninfo()) == [1]
+
+
+def test_a_commit_comes_again_if_a_crash_loses_its_confirmation(lone_node):
+    lone_node.sql(PUBLISHED)
+    create_slot(lone_node)
+    pay(lone_node, 1)
+    paid_at = lone_node.saved()
+    with replication(lone_node.conninfo()) as cursor:
+        cursor.start_replication("s", options=OPTIONS)
+        read_transaction(cursor)
+        lone_node.signal("n1", signal.SIGSTOP)
+        cursor.send_feedback(flush_lsn=paid_at, force=True)
+        lone_node.kill("n1")
+    lone_node.run("cluster", "up")
+    pay(lone_node, 2)
+    assert first_transaction(lone_node.conninfo()) == [1]

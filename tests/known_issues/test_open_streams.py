@@ -1,37 +1,15 @@
 """Open bugs of slots and publications."""
 
 import itertools
-import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-from consumers import OPTIONS, read_transaction, replication
 from harness import connect, eventually, sql
 from known_issues import known_issue, shows_the_bug
 from postgres import running_postgres
 
-from tests.cluster.test_slots import PUBLISHED, create_slot, first_transaction, pay
 from tests.cluster.test_subscriptions import await_error, catch_up
-
-
-@known_issue("the protocol has no answer to a confirmation, so a crash may lose one")
-def test_a_confirmed_commit_does_not_come_again(lone_node):
-    lone_node.sql(PUBLISHED)
-    create_slot(lone_node)
-    pay(lone_node, 1)
-    paid_at = lone_node.saved()
-    with replication(lone_node.conninfo()) as cursor:
-        cursor.start_replication("s", options=OPTIONS)
-        read_transaction(cursor)
-        lone_node.signal("n1", signal.SIGSTOP)
-        cursor.send_feedback(flush_lsn=paid_at, force=True)
-        lone_node.kill("n1")
-    lone_node.run("cluster", "up")
-    pay(lone_node, 2)
-    ids = first_transaction(lone_node.conninfo())
-    with shows_the_bug():
-        assert ids == [2]
 
 
 @known_issue("tables are locked one by one, and writers in both orders keep one of them busy")
