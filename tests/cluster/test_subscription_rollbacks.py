@@ -138,7 +138,6 @@ def test_a_slot_of_a_timeline_whose_number_was_used_before_stops_it(new_shard, r
     shutil.rmtree(publisher.dir / "repo")
     publisher.run("cluster", "start", "etcd")
     publisher.run("cluster", "start", "n1", check=False)
-    publisher.await_etcd()
     accept = ("failover", "--accept-data-loss", "--without-repository")
     eventually("the loss is accepted", lambda: publisher.run(*accept, check=False).returncode == 0)
     publisher.primary()

@@ -53,7 +53,8 @@ def test_a_first_copy_keeps_its_slot_in_use(lone_node, folder):
 
 def test_a_partition_whose_detach_is_pending_is_not_copied(lone_node, folder):
     tables = """CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id);
-        CREATE TABLE stays PARTITION OF t FOR VALUES IN (1); CREATE TABLE leaves PARTITION OF t FOR VALUES IN (2)"""
+        CREATE TABLE stays PARTITION OF t FOR VALUES IN (1);
+        CREATE TABLE leaves PARTITION OF t FOR VALUES IN (2)"""
     with running_postgres(folder / "publisher", LOGICAL) as source:
         on_both(lone_node, source, tables)
         sql(source, "INSERT INTO t VALUES (1), (2)")

@@ -48,8 +48,9 @@ InstanceLinks Service::links_for_instance() {
   };
   links.slots.past_loss = [this] {
     const ShardRecord record = *links_.records.known();
-    if (record.last_loss() > record.last_rollback()) return sql::PastLoss::kAccepted;
-    return record.last_rollback() != 0 ? sql::PastLoss::kRollback : sql::PastLoss::kNone;
+    if (record.breaks.newest_of({Break::Kind::kLoss}).timeline.number != 0) return sql::PastLoss::kAccepted;
+    return std::max(record.last_loss(), record.last_rollback()) != 0 ? sql::PastLoss::kRollback
+                                                                     : sql::PastLoss::kNone;
   };
   if (const auto repository = links_.repo.repository()) {
     links.repository = repository;
