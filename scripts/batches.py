@@ -1,7 +1,7 @@
 """Joins C++ files into batches, so that their common headers are read once. See cmake/batches.cmake.
 
     batches.py write FOLDER SOURCE...   Writes batches into FOLDER, and prints what to compile.
-    batches.py compile COMMAND...       Runs a compiler. If a batch fails, it tries each file alone.
+    batches.py compile COMMAND...       Runs a compiler. A batch that fails is compiled in parts.
 
 A file never follows one whose private names it mentions, since its calls could reach the wrong function.
 Any other clash stops the compiler, and then costs only time. So no choice of names can break a build.
@@ -107,31 +107,35 @@ def choose_batches(paths: list[Path]) -> list[list[Source]]:
     return batches
 
 
-def write(folder: Path, paths: list[Path]) -> Iterator[Path]:
+def join(batch: Path, sources: list[str], build: Path) -> None:
     """A batch holds copies, since compilers report some unused names only outside an #include."""
-    build = folder.parent.parent  # Where the compiler runs.
+    text = "".join(f'#line 1 "{source}"\n{(build / source).read_text()}\n' for source in sources)
+    if not batch.exists() or batch.read_text() != text:
+        batch.write_text(text)
+
+
+def write(folder: Path, paths: list[Path]) -> Iterator[Path]:
+    build = folder.parent.parent.resolve()  # Where the compiler runs.
     folder.mkdir(parents=True, exist_ok=True)
     for batch in choose_batches(paths):
         first = batch[0].path
         if len(batch) == 1:
             yield first
             continue
-        text = "".join(f'#line 1 "{os.path.relpath(each.path, build)}"\n{each.text}\n' for each in batch)
         name = "-".join(first.with_suffix("").relative_to(os.path.commonpath(paths)).parts)
         path = folder / (name + SUFFIX)
-        if not path.exists() or path.read_text() != text:
-            path.write_text(text)
+        join(path, [os.path.relpath(each.path, build) for each in batch], build)
         yield path
 
 
-def compile_alone(command: list[str], sources: list[str]) -> int:
-    """Makes the batch's object, and its list of headers, from those of its files."""
+def compile_parts(command: list[str], sources: list[str]) -> int:
+    """Makes the batch's object, and its list of headers, from those of its parts."""
     output, listing = (command[command.index(flag) + 1] for flag in ("-o", "-MF"))
 
     def compile_part(source: str, part: Path) -> int:
         words = command[:-1]
         words[words.index("-o") + 1], words[words.index("-MF") + 1] = str(part), f"{part}.d"
-        return subprocess.call([*words, source])
+        return compile_file([*words, source])
 
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(PARTS_AT_ONCE) as pool:
         parts = [Path(scratch, f"{number}.o") for number in range(len(sources))]
@@ -151,9 +155,14 @@ def compile_file(command: list[str]) -> int:
     if done.returncode == 0:
         sys.stderr.write(done.stderr)
         return 0
-    if (status := compile_alone(command, sources)) == 0:
+    blamed = [source for source in sources if f"{source}:" in done.stderr]
+    if 0 < len(blamed) < len(sources) - 1:
+        rest = command[-1].removesuffix(SUFFIX) + "-rest" + SUFFIX
+        join(Path(rest), [source for source in sources if source not in blamed], Path())
+        sources = [rest, *blamed]
+    if (status := compile_parts(command, sources)) == 0:
         clash = re.search(r"(.*) error: (.*)", done.stderr)
-        print(f"The files of {command[-1]} were compiled one by one.", *(clash.groups() if clash else ()))
+        print(f"{command[-1]} was compiled in {len(sources)} parts.", *(clash.groups() if clash else ()))
     return status
 
 

@@ -31,7 +31,7 @@ def private(text):
 def test_files_without_clashes_compile_once_and_an_edit_is_seen(tmp_path):
     files = {"a.cpp": '#include "a.h"\nint a() { return kOne; }', "b.cpp": "int b() { return 2; }"}
     output = build(tmp_path, files | {"a.h": "constexpr int kOne = 1;"})
-    assert output.endswith("1 2") and output.count("Building") == 1 and "one by one" not in output
+    assert output.endswith("1 2") and output.count("Building") == 1 and "parts" not in output
     assert build(tmp_path, {"b.cpp": "int b() { return 3; }"}).endswith("1 3")
     assert build(tmp_path, {"a.h": "constexpr int kOne = 4;"}).endswith("4 3")
 
@@ -58,8 +58,9 @@ def test_a_call_never_reaches_another_files_private_function(tmp_path, first):
 def test_a_clash_that_only_the_compiler_sees_costs_only_time(tmp_path):
     files = {"a.cpp": '#include "a.h"\nint a() { return kLimit; }', "a.h": "constexpr int kLimit = 1;"}
     files |= {"b.cpp": '#include "b.h"\nint b() { return kLimit; }', "b.h": "constexpr int kLimit = 2;"}
+    files |= {"c.cpp": "int c() { return 3; }", "CMakeLists.txt": PROJECT.replace("b.cpp", "b.cpp c.cpp")}
     output = build(tmp_path, files)
-    assert output.endswith("1 2") and "compiled one by one" in output
+    assert output.endswith("1 2") and "compiled in 3 parts" in output
     assert "no work to do" in build(tmp_path, {})
     assert build(tmp_path, {"a.h": "constexpr int kLimit = 3;"}).endswith("3 2")
 
