@@ -1,6 +1,75 @@
 # Where the time of CI goes
 
-**Problem.** `.ci/run` took about 30 minutes on 32 cores, and a failure showed far from the end of its output, which is
+**Problem.** At 0.6.0, `.ci/run` took 37 to 55 minutes on 32 cores, and six runs in thirteen failed, each for one test. The aim was 15 minutes with
+warm caches and 20 without, with no check dropped, loosened or retried. 0.6.0 had 1,505 Python tests and 1,794 C++ tests.
+
+The figures are processor time on a machine with three times as many running processes as cores, which inflates them. 32 core-minutes are one minute of the run.
+
+| Work | Before | Now, with empty caches | Now, if no source changed |
+|---|--:|--:|--:|
+| The plain build | 80 to 110 core-minutes | 43 | ccache |
+| The build with ASan and UBSan | About 85 on an idle machine | 65 | ccache |
+| The build with TSan | The same | Less | ccache |
+| Earlier releases | About 120, for three | 32, for one | Kept in the user's cache |
+| clang-tidy | About 270 | A third less | Under one |
+| Python tests | 10 workers, after all else | 10 beside the builds, then 28 | The same |
+
+By addition, that is 21 to 23 minutes with empty caches, and about 12 with warm ones. A change to a header that most files include makes the caches cold.
+The static analyzer is now the largest cost, and nothing that was tried makes it cheaper without making it weaker.
+
+## Batches
+
+Most of the time went on reading the same headers again for each file.
+
+| Option | Verdict |
+|---|---|
+| CMake's unity builds | They `#include` the files, so clang no longer reports unused constants. A clash of names fails the build, and a private overload can silently take another file's call |
+| **Copies joined with `#line`, chosen by the names that files declare and mention** | Kept. 1,020 files become 191. A file never follows one whose private names it mentions |
+| That script alone | Six batches still failed, through names in headers: an alias against another file's header, and overloads that only one file had seen |
+| **Compile a failed batch in parts, and join them with `ld -r`** | Kept. No name can fail a build. At first all its files were compiled in turn, which made one batch the build's longest step; now only those that the errors name are taken out |
+
+A batch can hide a missing `#include`, but clang-tidy still compiles each file alone. GCC does so only in a plain `cmake -B build` and in `make package`.
+
+## The linter
+
+| Seconds | `control.cpp` | `campaign.cpp` | `domains.cpp` | `decisions_test.cpp` |
+|---|--:|--:|--:|--:|
+| Parsing alone | 2.6 | 6.5 | 4.6 | 3.4 |
+| With the pattern checks | 10.4 | 20.2 | 15.1 | 13.1 |
+| With the analyzer too, as before | 20.6 | 32.9 | 26.4 | 26.6 |
+| **With a plugin that keeps the pattern checks out of system headers** | 16.0 | 22.8 | 19.1 | 20.3 |
+| **And with huge pages for `malloc`** | 14.6 | 21.4 | 17.7 | 19.6 |
+
+With almost all of clang-tidy's pattern checks turned on, these files gave the same 5,708 findings with and without the plugin. `test_tidy.py` compares the two on planted faults.
+One check compares unused forward declarations with the system's classes, so the plugin stands aside in a file that has one.
+
+The cache hashes the raw bytes of all that `clang-scan-deps` names, which takes 26 core-seconds for all files. Preprocessed text would have missed unused macros and skipped branches.
+
+| Not taken | Why |
+|---|---|
+| Lint in batches | The analyzer would follow calls into a batch's other files, so its findings would depend on the grouping. Not run |
+| Precompiled headers | They could save only part of the parsing, and would hide missing includes. Not run |
+| mimalloc | 15.5 s, against 15.6 with glibc's huge pages |
+
+## Chance failures
+
+| Cause | Change |
+|---|---|
+| n1 had only a head start in the first election | The others wait for it while it answers and could lead. `failover --to` overrules that |
+| `cluster start etcd` returned before etcd listened | It waits for an answer |
+| A node that stalled for 2 s was read as down, without its fields | `LocalShard.node` asks until it answers, or its process is stopped or frozen |
+| Tests shared one disk among clocks of one second | Tests of roles and SQL use tmpfs. The fault runs and tests of storage stay on the disk, eight at a time where there were ten |
+| A failure left only the ends of its logs | Its whole folder is kept |
+
+The 1,095 tests of the memory lane ran once on the crowded machine, with 12 workers. Seven failed for an unrelated change, and one for a slip in a new fixture.
+One failed by chance, and its kept logs showed why. `copy_machine` had frozen a standby for long enough that the primary dropped it from the sync set,
+but only after the test had seen the old set. One run is too few to say that tmpfs lowers the rate of failures.
+
+**What is left.** `cluster start NODE` returns before the node listens, and a subscription's `DISABLE` before its stream ends. Tests that read `status` as a whole can still meet a stalled node.
+
+## The first pass, at 0.5.0
+
+`.ci/run` took about 30 minutes on 32 cores, and a failure showed far from the end of its output, which is
 all that is kept. The aim was 20 minutes, with no test dropped and none under more load.
 
 The figures are from a crowded machine, so they are processor time unless they say otherwise. 32 core-minutes are one minute of the run.
