@@ -19,7 +19,8 @@ The static analyzer is now the largest cost, and nothing that was tried makes it
 
 ## Batches
 
-Most of the time went on reading the same headers again for each file.
+Most of the time went on reading the same headers again for each file. Sixteen files of `txn` took 76 s one by one and 19 s as a batch under GCC.
+Under ASan they took 86 and 30 s.
 
 | Option | Verdict |
 |---|---|

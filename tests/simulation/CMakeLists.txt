@@ -11,3 +11,7 @@ file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
 add_executable(simulation_test ${tests})
 target_link_libraries(simulation_test PRIVATE simulation GTest::gmock GTest::gtest_main)
 tideline_add_tests(simulation 2 COST 3 PROCESSORS 4)
+# This case is one process that runs for minutes under a sanitizer, so it starts first and no other waits for it.
+add_test(NAME simulation/years COMMAND simulation_test --gtest_filter=*ForTwoYears)
+set_tests_properties(simulation/years PROPERTIES COST 4)
+set_property(TEST simulation/1 simulation/2 APPEND PROPERTY ENVIRONMENT GTEST_FILTER=-*ForTwoYears)
