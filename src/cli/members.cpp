@@ -166,6 +166,7 @@ class Membership {
 
   static Result<Member> best_to_ask(const Survey& survey) {
     if (const NodeView* primary = survey.primary()) return primary->member;
+    TRY(survey.require_no_old_release());
     const auto answering = std::ranges::find_if(survey.nodes, &NodeView::answers);
     if (answering != survey.nodes.end()) return answering->member;
     return fail(ErrorCode::kUnavailable, "no node answers; start the shard first");

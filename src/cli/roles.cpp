@@ -51,6 +51,7 @@ Result<> switchover(const Flags& flags) {
 Result<> failover(const Flags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
   const Survey survey = link.survey();
+  TRY(survey.require_no_old_release());
   const Failover chosen = TRY(plan_failover(link, survey, flags));
   // A script has said all that it can by its flags.
   if (!flags.yes && can_ask()) TRY(confirm(chosen.may_lose ? "Accept the loss?" : "Fail over?"));

@@ -145,6 +145,12 @@ Result<const NodeView*> Survey::require_answering(std::string_view name) const {
   return fail(ErrorCode::kUnavailable, "{}; start it first", node->describe());
 }
 
+Result<> Survey::require_no_old_release() const {
+  const auto old = std::ranges::find_if(nodes, &NodeView::too_old);
+  if (old == nodes.end()) return {};
+  return fail(ErrorCode::kUnsupported, "{}", old->describe());
+}
+
 Result<ShardLink> ShardLink::open(const ShardChoice& choice) {
   auto link = TRY(open(TRY(choice.load())));
   if (!choice.dir.empty() && LocalShard(choice.dir).exists()) link.local_.emplace(choice.dir);
@@ -203,7 +209,8 @@ NodeView ShardLink::look_at(const Member& member) const {
   if (const std::string version = status->value("version", ""); is_too_old(version)) {
     return {.member = member,
             .silence = fmt::format("it runs {}; upgrade every node to 0.6.0 first", version),
-            .mistrust = true};
+            .mistrust = true,
+            .too_old = true};
   }
   return {.member = member, .status = *std::move(status)};
 }

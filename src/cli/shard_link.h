@@ -22,6 +22,7 @@ struct NodeView {
   std::string silence;    // Why it gave none.
   bool mistrust = false;  // It runs, but one side refuses the other's credentials or release.
   bool stopped = false;   // Its machine says that it does not run.
+  bool too_old = false;   // It runs 0.5.0 or earlier, which is the cause of the mistrust.
 
   [[nodiscard]] bool answers() const { return !status.is_null(); }
   [[nodiscard]] std::string state() const {
@@ -52,6 +53,8 @@ struct Survey {
   [[nodiscard]] Result<const NodeView*> require_primary() const;
   [[nodiscard]] Result<const NodeView*> require_member(std::string_view name) const;
   [[nodiscard]] Result<const NodeView*> require_answering(std::string_view name) const;
+  // To the other nodes, one of a release that is too old looks dead, though it may well be saving writes.
+  [[nodiscard]] Result<> require_no_old_release() const;
 };
 
 // Thread-safe.

@@ -237,10 +237,11 @@ def test_no_command_asks_a_node_of_an_earlier_release(lone_node):
     with ThreadingHTTPServer((host, int(port)), OldNode) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         try:
-            said = harness.Shard("--config", lone_node.dir / "n1.toml").refusal("restore-point", "good")
+            shard = harness.Shard("--config", lone_node.dir / "n1.toml")
+            for command in ("restore-point good", "failover --accept-data-loss", "node bar n1"):
+                assert "it runs 0.5.0; upgrade every node to 0.6.0 first" in shard.refusal(*command.split())
         finally:
             server.shutdown()
-    assert "it runs 0.5.0; upgrade every node to 0.6.0 first" in said
     assert asked == {"/v1/status"}
 
 
