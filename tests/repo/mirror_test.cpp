@@ -257,7 +257,10 @@ TEST_F(TwoRepositories, TheCutOfAnAbandonedHistoryExcusesNoLostLog) {
   const auto archive = [&] { return must(ArchiveIndex::open_timeline(*first, 0, {})); };
   for (const bool of_earlier_release : {false, true}) {
     for (const Listing listing = must(first->list(kLogFolder, {})); const auto& object : listing.objects) {
-      if (of_earlier_release && numbers_in<2>(object.name)) must(first->remove("log/" + object.name, {}));
+      if (!of_earlier_release || !numbers_in<2>(object.name)) continue;
+      must(first->remove("log/" + object.name, {}));
+      must(first->put("log/" + object.name.substr(0, object.name.find('-')), {},
+                      {}));  // It names no timeline.
     }
     EXPECT_EQ(must(archive().expired_before()), shard.primary->log->history().entries().back().start);
     must(first->remove(must(archive().covering(lost))->key, {}));
