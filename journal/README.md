@@ -176,6 +176,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Removed defences](removed-defences.md) | Which test fails when each defence is taken out |
 | [Tests side by side](tests-side-by-side.md) | Why `make test` has a worker for every three cores |
 | [The time of CI](ci-time.md) | What the linter, the builds and the tests cost, and what was cut |
+| [Samples in place of old programs](stored-samples.md) | How tests get the data of earlier releases without building them |
 | [Where the time goes](where-the-time-goes.md) | Each phase of the main job beside its limit, and what the nodes wait for |
 | [The account of a disk](disk-account.md) | Every byte and transfer of a payment, by cause |
 | [The baseline of 0.6.0](baseline-0.6.0.md) | Each rig's runs, and how a rig keeps its primary on the disk |
