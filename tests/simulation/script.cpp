@@ -95,6 +95,14 @@ void Script::isolate(Host& host, Duration lasts) {
   }
 }
 
+void Script::slow_repository_down(Duration delay) {
+  tell("REPOSITORY takes {} s more", to_seconds(delay));
+  world().at_fault_point = [delay, before = world().at_fault_point](std::string_view point) {
+    if (point == "repo.store") pass(delay);
+    return before(point);
+  };
+}
+
 void Script::set_repository_away(bool away) {
   tell("REPOSITORY {}", away ? "away" : "back");
   for (Host& host : shard.hosts) {

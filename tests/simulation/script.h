@@ -67,6 +67,8 @@ class Script {
   void isolate(Host& host, Duration lasts);
   // Until the next call.
   void set_repository_away(bool away);
+  // Each request to either then takes so much longer.
+  void slow_repository_down(Duration delay);
 
   Shard shard;
   Watch watch{shard};

@@ -4,14 +4,12 @@
 
 #include "base/logging.h"
 #include "node/common/time_limit.h"
+#include "node/repository/silence_limit.h"
 #include "repo/archive/claim.h"
 #include "repo/restore/end_witnesses.h"
 
 namespace tideline {
 namespace {
-
-constexpr Duration kLongestRead = 1min;
-constexpr Duration kLongestReadOfSecond = 5s;
 
 // Listing the backups may take too long for a glance.
 enum class Witnesses : bool { kPulses, kAll };
@@ -46,9 +44,9 @@ Result<Glance> read(repo::Repository& repository, const ShardRecord& record, con
                 vouched_for(witnesses, index, end)};
 }
 
-Result<Glance> read_within(Duration limit, repo::Repository& repository, const ShardRecord& record,
-                           const History& known, Witnesses wanted, const std::stop_token& stop) {
-  const TimeLimit over(limit, stop);
+Result<Glance> read_unless_silent(repo::Repository& repository, const ShardRecord& record,
+                                  const History& known, Witnesses wanted, const std::stop_token& stop) {
+  const SilenceLimit over(repository, stop);
   Result<Glance> archive = read(repository, record, known, wanted, over.token());
   if (!archive && over.token().stop_requested() && !stop.stop_requested())
     return fail(ErrorCode::kTimeout, "{} does not answer", repository.url());
@@ -82,7 +80,7 @@ Result<ArchivedLog> account_for_archive(repo::Repository* repository, const Shar
                                         const History& known, Reports reports, const Losses& losses,
                                         const std::stop_token& stop) {
   if (repository == nullptr || losses.repository) return ArchivedLog();
-  const Result<Glance> seen = read_within(kLongestRead, *repository, record, known, Witnesses::kAll, stop);
+  const Result<Glance> seen = read_unless_silent(*repository, record, known, Witnesses::kAll, stop);
   // A damaged pulse stops no such command: its only other way on would give up the log that is there too.
   Result<ArchivedLog> archive = seen ? Result<ArchivedLog>(seen->archive) : fail(seen.error());
   for (const NodeReport& report : reports) {
@@ -103,17 +101,19 @@ Result<FurthestArchive> account_for_archives(const RepositoryLink& link, const S
       TRY(account_for_archive(link.repository().get(), record, known, reports, losses, stop)),
       link.repository()};
   if (!link.second() || losses.second_repository) return first;
-  const Result<Glance> seen =
-      read_within(kLongestRead, *link.second(), record, known, Witnesses::kPulses, stop);
+  const Result<Glance> seen = read_unless_silent(*link.second(), record, known, Witnesses::kPulses, stop);
   if (!seen) return unreadable("the second repository", seen.error(), "--without-second-repository");
   const std::optional<ArchivedLog> further = carried_on(first.log, seen->archive, record);
   return further ? FurthestArchive{*further, link.second()} : std::move(first);
 }
 
-Glances glance_at_archives(Links& links, const ShardRecord& record, const History& known, Duration patience,
+Glances glance_at_archives(Links& links, const ShardRecord& record, const History& known, GlanceTime time,
                            const std::stop_token& stop) {
-  const auto glance = [&](repo::Repository& repository, Duration limit) {
-    auto archive = read_within(limit, repository, record, known, Witnesses::kPulses, stop);
+  std::optional<TimeLimit> brief;
+  if (time == GlanceTime::kBrief) brief.emplace(links.config.failover_timeout, stop);
+  const auto glance = [&](repo::Repository& repository) {
+    auto archive =
+        read_unless_silent(repository, record, known, Witnesses::kPulses, brief ? brief->token() : stop);
     return archive ? std::optional(*std::move(archive)) : std::nullopt;
   };
   Glances seen;
@@ -122,10 +122,9 @@ Glances glance_at_archives(Links& links, const ShardRecord& record, const Histor
   const std::size_t count = links.repo.second() ? 2 : 1;
   (void)parallel_for("glance", count, count, [&](std::size_t index) -> Result<> {
     if (index == 0) {
-      seen.first = glance(*links.repo.repository(), patience);
+      seen.first = glance(*links.repo.repository());
     } else {
-      const Duration limit = std::min(patience, links.config.failover_timeout + kLongestReadOfSecond);
-      second = glance(*links.repo.second(), limit).value_or(Glance()).proven;
+      second = glance(*links.repo.second()).value_or(Glance()).proven;
     }
     return {};
   });

@@ -40,9 +40,14 @@ struct Glances {
   ArchivedLog proven;           // By either repository.
 };
 
+enum class GlanceTime : bool {
+  kBrief,          // For `failover_timeout`. Only where something else proves that no write is passed over.
+  kWhileItAnswers  // See SilenceLimit.
+};
+
 // For a step that gives up nothing as far as the members and the record know, and so must not depend on the
 // repositories.
 [[nodiscard]] Glances glance_at_archives(Links& links, const ShardRecord& record, const History& known,
-                                         Duration patience, const std::stop_token& stop);
+                                         GlanceTime time, const std::stop_token& stop);
 
 }  // namespace tideline

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/logging.h"
-#include "node/common/time_limit.h"
+#include "node/repository/silence_limit.h"
 #include "node/roles/members_mark.h"
 #include "repo/store/notices.h"
 #include "shard/losses.h"
@@ -15,7 +15,7 @@ namespace tideline {
 namespace {
 
 constexpr Duration kLongestNotice = 15s;
-constexpr Duration kLongestAnnouncement = 10s;
+constexpr Duration kLongestAnnouncement = 5s;
 constexpr Duration kLongestPromptAnswer = 1s;
 
 // So many of these members, or else the repository, must store a notice.
@@ -38,14 +38,14 @@ class Notice {
   Notice(Links& links, std::uint64_t notice, Quorum quorum)
       : links_(links), notice_(notice), quorum_(std::move(quorum)) {}
 
-  // The repository is asked only if too few members are prompt. Gives those that it still waits for.
-  Names give(const std::stop_token& stop) {
+  // The repository is asked only if too few members are prompt. Gives those that it still waits for, after
+  // `patience` with them.
+  Names give(Duration patience, const std::stop_token& stop) {
     if (links_.notice.store(notice_)) witnesses_.insert(links_.config.name);
     if (ask_members(std::min(links_.config.failover_timeout / 4, kLongestPromptAnswer), stop)) return {};
-    const Duration patience = links_.config.failover_timeout + kLongestNotice;
     if (links_.repo.repository()) {
       // A member may return while the repository hangs.
-      const TimeLimit limit(patience, stop);
+      const SilenceLimit limit(*links_.repo.repository(), stop);
       const EitherStop enough(limit.token());
       const Task members = start_task("notice", [&](const std::stop_token& done) {
         while (sleep_for(links_.config.failover_timeout / 4, done) && !ask_members(patience, done)) continue;
@@ -98,7 +98,7 @@ Result<> give_notice(Links& links, const ShardRecord& record, const Names& lost,
   if (!gives_notices(links, record) || !links.repo.repository()) return {};
   const Names silent = Notice(links, notice_by(links.peers->self().incarnation, record),
                               {.members = record.members, .lost = lost})
-                           .give(stop);
+                           .give(links.config.failover_timeout + kLongestNotice, stop);
   if (silent.empty()) return {};
   return fail(ErrorCode::kUnavailable,
               "waiting for {}, or for the repository, to witness that another node may save writes; {}",
@@ -113,7 +113,8 @@ Result<> give_notice(Links& links, const ShardRecord& record, const ShardRecord&
   const std::uint64_t notice = next.members.size() > record.members.size()
                                    ? notice_by(links.peers->self().incarnation, record)
                                    : notice_by_nobody(record);
-  const Names silent = Notice(links, notice, two_of_both(record, next)).give(stop);
+  const Names silent = Notice(links, notice, two_of_both(record, next))
+                           .give(links.config.failover_timeout + kLongestNotice, stop);
   if (silent.empty()) return {};
   return fail(
       ErrorCode::kUnavailable,
@@ -127,8 +128,8 @@ void announce_members(Links& links, const ShardRecord& before, const ShardRecord
   // One or two members need no notice beforehand, but one of them may come back on an older disk.
   if (before.members.size() > 2 && !may_leave_voters_behind(before, stored)) return;
   store_members_mark(links, stored);
-  const Names silent = Notice(links, notice_of_epoch(stored), two_of_both(before, stored))
-                           .give(TimeLimit(kLongestAnnouncement, stop).token());
+  const Names silent =
+      Notice(links, notice_of_epoch(stored), two_of_both(before, stored)).give(kLongestAnnouncement, stop);
   if (!silent.empty())
     report_warning("notice.unstored", "neither {} nor a repository has heard of the change of members",
                    fmt::join(silent, " nor "));

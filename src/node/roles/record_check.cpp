@@ -13,15 +13,16 @@
 namespace tideline {
 namespace {
 
-constexpr Duration kWaitForSoleWitness = 15s;
+RanOn ask_etcd(Links& links, const ShardRecord& record, const std::stop_token& stop) {
+  return links.records.continuity().ran_on([&] { return reread_claim(links, record.claimed, stop); }, stop);
+}
 
 // Nothing tells an older copy of a single node's disk from the newest, but the archive.
 Result<> require_archive(Links& links, const ShardRecord& record, const NodeReport& own,
                          const std::optional<Glance>& seen, const std::stop_token& stop) {
-  const auto reread = [&] { return reread_claim(links, record.claimed, stop); };
   const bool stop_is_witnessed =
       record.stopped_at && (!links.config.etcd_peers.contains(own.name) ||
-                            links.records.continuity().ran_on(reread, stop).members.contains(own.name));
+                            ask_etcd(links, record, stop).members.contains(own.name));
   if (!links.repo.repository() || !own.knows_archive || stop_is_witnessed) return {};
   if (seen && seen->unsure) {
     return fail(ErrorCode::kUnavailable,
@@ -113,8 +114,12 @@ Result<> check_witnesses(Standing& standing, Links& links, const ShardRecord& re
     if (!may_have_been_single && lost.empty() && doubt_about(record, standing.self(), probed) == Doubt::kNone)
       return {};
     if (is_single) TRY(require_no_stray_copy(links, record));
-    const Duration patience = links.config.failover_timeout + (is_single ? kWaitForSoleWitness : Duration());
-    const Glances glances = glance_at_archives(links, record, standing.report().history, patience, stop);
+    // Otherwise rule_out_rivals() or etcd proves the record, whatever the archive may hold.
+    const bool may_be_only_witness = is_single || ((may_have_been_single || !lost.empty()) &&
+                                                   ask_etcd(links, record, stop).members.empty());
+    const Glances glances =
+        glance_at_archives(links, record, standing.report().history,
+                           may_be_only_witness ? GlanceTime::kWhileItAnswers : GlanceTime::kBrief, stop);
     const std::optional<Glance>& seen = glances.first;
     const auto witness = [&](Reports reports) {
       if (is_single && (!seen || seen->unsure))

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/logging.h"
-#include "node/common/time_limit.h"
+#include "node/repository/silence_limit.h"
 #include "node/roles/archived_log.h"
 #include "repo/store/notices.h"
 #include "shard/notice.h"
@@ -14,8 +14,6 @@ namespace tideline {
 namespace {
 
 constexpr Duration kPatience = 5s;
-constexpr Duration kWaitForRepository = 15s;
-constexpr Duration kLongestRead = 1min;
 
 Result<std::vector<NodeReport>> ask_everyone(Standing& standing, Links& links, const ShardRecord& record,
                                              const Question& question) {
@@ -40,14 +38,14 @@ std::uint64_t last_announced(const Notices& notices) {
 bool goes_without_repository(Links& links, const Losses& losses, const std::stop_token& stop) {
   const auto& repository = links.repo.repository();
   if (!repository || losses.repository || !losses.members.empty()) return false;
-  const TimeLimit limit(kWaitForRepository, stop);
+  const SilenceLimit limit(*repository, stop);
   return !repository->connect(limit.token()) || !repository->read_shard_id(limit.token());
 }
 
 Result<Notices> read_repositorys_notices(Links& links, const Losses& losses, const std::stop_token& stop) {
   const auto& repository = links.repo.repository();
   if (!repository || losses.repository) return Notices();
-  Result<Notices> notices = repo::read_notices(*repository, TimeLimit(kLongestRead, stop).token());
+  Result<Notices> notices = repo::read_notices(*repository, SilenceLimit(*repository, stop).token());
   if (notices) return notices;
   return fail(ErrorCode::kUnavailable,
               "the repository may know of later members, and cannot be read: {}. Bring it back, or if it is "
@@ -136,8 +134,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   const std::array own{standing.report()};
   const ArchivedLog archive =
       losses.members.empty() && !losses.repository && !losses.second_repository
-          ? glance_at_archives(links, known, own[0].history,
-                               is_away ? links.config.failover_timeout : kLongestRead, standing.stopping())
+          ? glance_at_archives(links, known, own[0].history, GlanceTime::kWhileItAnswers, standing.stopping())
                 .proven
           : TRY(account_for_archives(links.repo, known, own[0].history, own, losses, standing.stopping()))
                 .log;

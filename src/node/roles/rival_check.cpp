@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "node/common/time_limit.h"
+#include "node/repository/silence_limit.h"
 #include "repo/store/notices.h"
 #include "runtime/promise.h"
 #include "shard/notice.h"
@@ -11,7 +11,6 @@
 namespace tideline {
 namespace {
 
-constexpr Duration kWaitForRepository = 15s;
 constexpr Duration kLongestGlance = 5s;
 constexpr Duration kQuickRound =
     50ms;  // etcd or the repository can usually speak for those that take longer.
@@ -51,7 +50,7 @@ class Witnesses {
     if (!links_.repo.repository()) return notices_.keep(std::nullopt);
     reader_ = start_task("notice-reader", [this, reports, decides](const std::stop_token& done) {
       const EitherStop either(stop_, done);
-      const TimeLimit limit(links_.config.failover_timeout + kWaitForRepository, either.token());
+      const SilenceLimit limit(*links_.repo.repository(), either.token());
       const Result<Notices> read = repo::read_notices(*links_.repo.repository(), limit.token());
       notices_.keep(read ? std::optional(*read) : std::nullopt);
       if (decides && read && !has_rivals_notice(*read, record_, reports)) settled_.source().request_stop();
@@ -124,14 +123,15 @@ Result<> rule_out_lone_rival(Standing& standing, Links& links, const ShardRecord
   const RanOn ran_on = witnesses.ask_etcd();
   if (ran_on.all) return {};
 
-  // The loss of one machine, or a restart of all, must not wait for the repository, nor for a change that was
-  // only begun.
+  // The loss of one machine must not wait for the repository. A restart of all waits for a slow one, but not
+  // for one that is away, nor for a change that was only begun.
+  const bool most_restarted = ran_on.members.empty();
   const bool needs_proof =
-      ran_on.members.empty() && !account_for_members(unheard_members(record, reports), {.members = lost});
+      most_restarted && !account_for_members(unheard_members(record, reports), {.members = lost});
   const bool needs_repository =
       links.repo.repository() && has_no_other_witness(links.config, record, reports, ran_on);
   const std::optional<Notices> notices =
-      witnesses.repositorys_notices(needs_proof || needs_repository ? kNever : glance_ends);
+      witnesses.repositorys_notices(most_restarted || needs_repository ? kNever : glance_ends);
   if (needs_repository && !notices) {
     return fail(
         ErrorCode::kUnavailable,

@@ -351,7 +351,8 @@ class FolderStore final : public Store {
     return calls_.run(
         stop, [=, folder = folder_](const GivenUp&) { return folder->put_beside(witness, key, contents); });
   }
-  Result<std::optional<std::uint64_t>> size_of(const std::string& key, const std::stop_token& stop) override {
+  Result<std::optional<std::uint64_t>> find_size(const std::string& key,
+                                                 const std::stop_token& stop) override {
     return calls_.run(stop, [key, folder = folder_](const GivenUp&) { return folder->size_of(key); });
   }
   Result<Listing> list_in_shares(const std::string& name, const std::stop_token& stop,

@@ -24,7 +24,7 @@ Result<std::unique_ptr<Store>> Store::open(const RepositoryOptions& options) {
   return open_folder_store(root, options.read_urgency);
 }
 
-Result<std::optional<std::uint64_t>> Store::size_of(const std::string& key, const std::stop_token& stop) {
+Result<std::optional<std::uint64_t>> Store::find_size(const std::string& key, const std::stop_token& stop) {
   Blob contents;
   const Result<> found = get(key, contents, stop);
   if (!found && found.error().code != ErrorCode::kNotFound) return fail(found.error());

@@ -95,27 +95,29 @@ class Store {
   // Atomic and durable. kExists if the key is taken.
   [[nodiscard]] Result<> put(const std::string& key, const Blob& contents, const std::stop_token& stop,
                              Pace pace = Pace::kFlatOut) {
-    return put_at_pace(key, contents, stop, pace);
+    return counted(put_at_pace(key, contents, stop, pace));
   }
   // A range, which must not be empty, gives fewer bytes only where the object ends.
   [[nodiscard]] Result<> get(const std::string& key, Blob& into, const std::stop_token& stop,
                              std::optional<ByteRange> range = {}) {
-    return get_range(key, into, stop, range);
+    return counted(get_range(key, into, stop, range));
   }
   // put(), but only into a place that has `witness`, whatever is mounted or answers meanwhile. Else
   // kNotFound. The witness must lie in the same folder, and have the same contents.
   [[nodiscard]] virtual Result<> put_beside(const std::string& witness, const std::string& key,
                                             const Blob& contents, const std::stop_token& stop) = 0;
   // For a small object. Nothing if it is absent.
-  [[nodiscard]] virtual Result<std::optional<std::uint64_t>> size_of(const std::string& key,
-                                                                     const std::stop_token& stop);
+  [[nodiscard]] Result<std::optional<std::uint64_t>> size_of(const std::string& key,
+                                                             const std::stop_token& stop) {
+    return counted(find_size(key, stop));
+  }
   [[nodiscard]] Result<bool> has(const std::string& key, const std::stop_token& stop) {
     return TRY(size_of(key, stop)).has_value();
   }
   // If every name of interest begins with one of `shares`, a store may list these side by side.
   [[nodiscard]] Result<Listing> list(const std::string& folder, const std::stop_token& stop,
                                      std::span<const std::string> shares = {}) {
-    return list_in_shares(folder, stop, shares);
+    return counted(list_in_shares(folder, stop, shares));
   }
   // Removing what is absent succeeds. Gives the bytes that a bucket still keeps as old versions.
   [[nodiscard]] virtual Result<std::uint64_t> remove_all(std::span<const std::string> keys,
@@ -130,6 +132,8 @@ class Store {
   [[nodiscard]] virtual Result<std::uint64_t> free_bytes(const std::stop_token& /*stop*/) {
     return UINT64_MAX;
   }
+  // Rises for as long as the place answers reads and puts, however slowly.
+  [[nodiscard]] std::uint64_t answers() const { return answers_; }
   // Whether a call was given up for lack of an answer, and none has ended since.
   [[nodiscard]] virtual bool hangs() const { return false; }
   virtual void use_credentials(const S3Options& /*options*/) {}
@@ -137,14 +141,22 @@ class Store {
   [[nodiscard]] virtual Result<> sweep(WallTime before, const std::stop_token& stop) = 0;
 
  private:
+  template <class T>
+  Result<T> counted(Result<T> outcome) {
+    if (outcome || outcome.error().code == ErrorCode::kNotFound) ++answers_;
+    return outcome;
+  }
+
   virtual Result<> put_at_pace(const std::string& key, const Blob& contents, const std::stop_token& stop,
                                Pace pace) = 0;
   virtual Result<> get_range(const std::string& key, Blob& into, const std::stop_token& stop,
                              std::optional<ByteRange> range) = 0;
+  virtual Result<std::optional<std::uint64_t>> find_size(const std::string& key, const std::stop_token& stop);
   virtual Result<Listing> list_in_shares(const std::string& folder, const std::stop_token& stop,
                                          std::span<const std::string> shares) = 0;
 
   std::atomic<Instant> denied_until_{};
+  std::atomic<std::uint64_t> answers_ = 0;
 };
 
 }  // namespace tideline::repo
