@@ -28,6 +28,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Electing a primary](failover.md) | Who runs an election, and when; no leases |
 | [Members](members.md) | Which process counts as a member, and what a repair may give up |
 | [Keeping rivals apart](keeping-rivals-apart.md) | How an election stays safe, without a clock, when etcd goes back in time |
+| [A forgotten newcomer](a-forgotten-newcomer.md) | Why a new member waits for an old witness, and when a repository counts as away |
 | [Positions after a rollback](positions-after-a-rollback.md) | What becomes of each position that a node keeps without a timeline |
 | [Limping](limping.md) | How to tell a slow primary from a loaded one |
 | [Rejoin](rejoin.md) | To write only saved pages, so that most rewinds copy nothing |

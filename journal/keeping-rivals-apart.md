@@ -115,5 +115,5 @@ One wait is a choice. With several members of etcd, two running nodes change rol
 
 - The members change while no standby answers, and etcd forgets it. If then the repository is away, and the primary's whole machine has gone back, or is declared lost, or most of etcd ran on, the standbys elect without the later writes.
   For them that is the same run as a power cut, or the loss of one machine, during an outage of the repository. A wait would close it, but the manual promises that those go on.
-  So would refusing every change of members that no standby hears of, but then a primary could never go on after the loss of both standbys. [Both were tried](bugs/a-forgotten-change-of-members.md).
+  So would refusing every change of members that no standby hears of, but then a primary could never go on after the loss of both standbys. [Both were tried](bugs/a-forgotten-change-of-members.md). 0.7.0 closes it with [an old witness](a-forgotten-newcomer.md).
 - While a member runs 0.5.0, that one still goes by its watch.

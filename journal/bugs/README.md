@@ -45,7 +45,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A first machine forgot that its shard had grown](a-first-machine-forgot-its-standbys.md)
 - [The first node of a shard with standbys needed a folder for marks](a-first-node-needed-a-mark.md)
 - [A first standby served while writes were saved on one disk](a-first-standby-served-beside-one-disk.md)
-- [A change of members that every witness has forgotten (open)](a-forgotten-change-of-members.md)
+- [A change of members that every witness has forgotten](a-forgotten-change-of-members.md)
 - [A fresh copy of the repository passed for it](a-fresh-copy-of-the-repository.md)
 - [A node with a full disk freed its log, and then took an old copy of the repository](a-full-disk-forgot-the-count.md)
 - [A full etcd kept a restarted standby from serving](a-full-etcd-kept-a-standby-from-serving.md)

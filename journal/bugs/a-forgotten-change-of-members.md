@@ -1,4 +1,4 @@
-# A change of members that every witness has forgotten (open)
+# A change of members that every witness has forgotten
 
 **Found by** the model of [the rule about rivals](../keeping-rivals-apart.md), and shown on real nodes. It is what [the notices and marks](standbys-elected-behind-a-lone-primary.md) leave open.
 
@@ -19,4 +19,6 @@ A refusal in shards of three or more alone would leave pairs open, and push a pr
 
 **What narrows it.** The primary's machine keeps a mark, also of [a removal without a primary](a-removal-without-a-primary-left-no-mark.md). The repository hears of [changes in small shards](a-first-machine-forgot-its-standbys.md) too. [`recover-etcd`](recovery-asked-too-few-about-members.md) heeds all of them.
 
-**Test.** `test_a_forgotten_newcomer_stops_an_election_while_the_repository_is_away`, which is expected to fail.
+**Fix.** A newcomer [waits for an old witness](../a-forgotten-newcomer.md), unless it replaces a standby that stays off.
+
+**Tests.** `Roles/Newcomer.*` in the simulator, `OMIT_OLD_WITNESS` in the model, and `test_a_forgotten_newcomer_stops_an_election_while_the_repository_is_away`.

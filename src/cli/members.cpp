@@ -65,8 +65,10 @@ class Membership {
     const bool is_last = survey.nodes.size() == 2 || is_sole_partner(survey, old);
     // The last standby leaves the sync set only for another, which on a real machine has yet to be installed.
     // It must stay for that one all the same if only barred standbys would be left.
-    const bool goes_first =
-        takes_its_place || (is_last && !works && !link_.local() && !leaves_only_barred(survey, old));
+    // The standby of a pair stays too, unless writes may be saved on one disk meanwhile.
+    const bool may_go =
+        !leaves_only_barred(survey, old) && (survey.nodes.size() > 2 || flags_.accept_one_copy);
+    const bool goes_first = takes_its_place || (is_last && !works && !link_.local() && may_go);
     if (goes_first && is_last) {
       if (works) {
         return fail(ErrorCode::kConflict,
@@ -90,7 +92,9 @@ class Membership {
                        barred ? ", and then `tideline node bar`" : ""));
     }
     const std::string name = TRY(admitted);
-    if (!goes_first && (works || is_last)) {
+    // Until another standby has all the data, its removal would be refused.
+    const bool no_other_serves = all_other_standbys(survey, old, std::not_fn(&NodeView::serves));
+    if (!goes_first && (works || is_last || (no_other_serves && !flags_.accept_one_copy))) {
       TRY(await(name));
       return retire();
     }
@@ -263,6 +267,7 @@ class Membership {
     const Member member = TRY(prepare(place, present ? &(*present)->member : nullptr));
     Json arguments = admin::json_of(member);
     arguments["barred"] = barred;
+    arguments["replaces"] = flags_.old_name;
     TRY(link_.call_with_progress(primary, "member.add", arguments));
     TRY(remember_members(flags_.shard, link_));
     if (link_.local()) {

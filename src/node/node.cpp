@@ -190,8 +190,8 @@ class RunningNode final : public Node {
     if (bar && !accept_one_copy) TRY(check_copies_without(standing_, links_, name, standing_.stopping()));
     return change_record([&](ShardRecord& record) { return record.set_barred(name, bar); });
   }
-  Result<> add_member(const Member& member, bool barred) override {
-    return add_to_shard(links_, service_, member, barred);
+  Result<> add_member(const Member& member, bool barred, const std::string& replaced) override {
+    return add_to_shard(standing_, links_, service_, member, barred, replaced);
   }
   Result<> remove_member(const std::string& name, bool accept_one_copy) override {
     const std::scoped_lock lock(members_mutex_);

@@ -69,7 +69,9 @@ class Node {
   // see shard/whole_copies.h.
   [[nodiscard]] virtual Result<> set_paused(bool paused) = 0;
   [[nodiscard]] virtual Result<> set_barred(const std::string& name, bool bar, bool accept_one_copy) = 0;
-  [[nodiscard]] virtual Result<> add_member(const Member& member, bool barred) = 0;
+  // `replaced` is empty, or a standby that is to go. If that is silent, it must stay off.
+  [[nodiscard]] virtual Result<> add_member(const Member& member, bool barred,
+                                            const std::string& replaced) = 0;
   [[nodiscard]] virtual Result<> remove_member(const std::string& name, bool accept_one_copy) = 0;
   // What this machine recalls of that shard, even beside an empty folder. See NodeReport::members_mark.
   [[nodiscard]] virtual std::uint64_t members_mark(const std::string& shard_id) = 0;

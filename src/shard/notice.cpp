@@ -15,6 +15,7 @@ constexpr std::size_t kMostNotices = 64;
 // Then a plain failover can need a member from outside the sync set, and must not wait for the repository.
 bool is_three_in_two_zones(ShardRecord record) {
   record.barred.clear();
+  record.newcomers.clear();
   return record.members.size() == kNoticeWitnesses &&
          std::ranges::any_of(record.members, [&](const Member& one) {
            return std::ranges::any_of(record.members, [&](const Member& other) {
@@ -80,10 +81,12 @@ bool needs_notice(const ShardRecord& record, const ShardRecord& next) {
   return !std::ranges::includes(savers_of(record), savers_of(next));
 }
 
+bool has_given_up_witnesses(const ShardRecord& record) {
+  return record.cut_is_pending() || (record.last_cut() == record.timeline.number && record.sync_set.empty());
+}
+
 bool may_leave_voters_behind(const ShardRecord& record, const ShardRecord& next) {
-  const bool witnesses_given_up =
-      record.cut_is_pending() || (record.last_cut() == record.timeline.number && record.sync_set.empty());
-  if (witnesses_given_up || record.growing || record.members.size() <= 2) return false;
+  if (has_given_up_witnesses(record) || record.growing || record.members.size() <= 2) return false;
   return next.members.size() > record.members.size() || next.members.size() <= 2;
 }
 

@@ -32,6 +32,8 @@ inline constexpr std::size_t kNoticeWitnesses = 3;
 [[nodiscard]] bool election_needs_notice(const ShardRecord& record, Reports reports);
 // Before `next` replaces `record`.
 [[nodiscard]] bool needs_notice(const ShardRecord& record, const ShardRecord& next);
+// An operator has accepted a loss, and no standby has joined since. The witnesses may be what was lost.
+[[nodiscard]] bool has_given_up_witnesses(const ShardRecord& record);
 // Whether the primary of `next` could go on to save writes without any other member of `record`, while two of
 // those elect. Every shard gives notice of that, to a second member of both records or to the repository.
 [[nodiscard]] bool may_leave_voters_behind(const ShardRecord& record, const ShardRecord& next);

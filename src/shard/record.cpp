@@ -61,6 +61,7 @@ Result<ShardRecord> record_of(const Json& sealed) {
   record.departed = json.value("departed", std::uint64_t{0});
   record.departed_lost = json.value("departed_lost", false);
   record.uses_notices = json.value("all_give_notice", false);
+  record.newcomers = json.value("newcomers", Names());
   record.marked = json.value("marked", false);
   record.growing = json.value("growing", false);
   if (const Json closed_at = json.value("closed_at", Json()); !closed_at.is_null()) {
@@ -126,6 +127,10 @@ bool ShardRecord::is_barred(std::string_view node) const {
   return std::ranges::find(barred, node) != barred.end();
 }
 
+bool ShardRecord::is_newcomer(std::string_view node) const {
+  return std::ranges::find(newcomers, node) != newcomers.end();
+}
+
 Seat ShardRecord::seat(const std::string& node) const {
   const auto found = incarnations.find(node);
   return {node, found == incarnations.end() ? Incarnation::kNone : found->second};
@@ -168,6 +173,7 @@ Result<> ShardRecord::remove_member(std::string_view node) {
   }
   std::erase_if(members, [&](const Member& present) { return present.name == node; });
   std::erase(barred, node);
+  std::erase(newcomers, node);
   incarnations.erase(std::string(node));
   ++departed;
   if (members.size() == 1) closed_at.reset();
@@ -214,6 +220,7 @@ Bytes ShardRecord::encode() const {
                {"all_give_notice", uses_notices},
                {"growing", growing},
                {"marked", marked},
+               {"newcomers", newcomers},
                {"closed_at", closed_at ? to_json(*closed_at) : Json()},
                {"upgraded", true},  // Without it 0.6.0 holds features back for 0.4.0.
                {"level", level},

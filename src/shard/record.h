@@ -76,6 +76,10 @@ struct ShardRecord {
   bool departed_lost = false;  // The disk of one of those was declared lost.
   bool uses_notices = false;   // Every member gives them; see wants_notices().
 
+  // No older witness has yet stored that these were added. Until then they neither lead nor save writes: etcd
+  // and the primary's machine could forget them, and the others would elect without those writes.
+  Names newcomers;
+
   // The primary was the only member, and goes on saving alone until one that was added can join the set.
   bool growing = false;
   // It saves alone, and its machine has a mark of how far. So a missing mark was lost.
@@ -107,8 +111,11 @@ struct ShardRecord {
   [[nodiscard]] bool has(std::string_view node, const Address& peer) const;
   [[nodiscard]] bool is_sync(std::string_view node) const;
   [[nodiscard]] bool is_barred(std::string_view node) const;
+  [[nodiscard]] bool is_newcomer(std::string_view node) const;
   [[nodiscard]] Seat seat(const std::string& node) const;
   [[nodiscard]] Seats sync_seats() const;
+  // Any other primary with an empty sync set lets no client in.
+  [[nodiscard]] bool saves_alone() const { return members.size() == 1 || growing; }
   [[nodiscard]] bool electing() const { return claimed != timeline; }
   // The timelines' numbers of those in Breaks, or zero.
   [[nodiscard]] std::uint64_t last_cut() const { return breaks.last_cut().timeline.number; }

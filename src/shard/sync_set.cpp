@@ -5,13 +5,21 @@
 #include <tuple>
 
 namespace tideline {
+namespace {
+
+bool may_save(const ShardRecord& record, std::string_view name) {
+  return record.member(name) != nullptr && !record.is_barred(name) && !record.is_newcomer(name);
+}
+
+}  // namespace
 
 bool may_be_sync(const ShardRecord& record, std::string_view primary, std::string_view standby) {
   const Member* leader = record.member(primary);
   const Member* other = record.member(standby);
-  if (leader == nullptr || other == nullptr || leader == other || record.is_barred(standby)) return false;
+  if (leader == nullptr || leader == other || record.is_newcomer(primary) || !may_save(record, standby))
+    return false;
   const auto elsewhere = [&](const Member& member) {
-    return !member.zone.empty() && member.zone != leader->zone && !record.is_barred(member.name);
+    return !member.zone.empty() && member.zone != leader->zone && may_save(record, member.name);
   };
   return elsewhere(*other) || std::ranges::none_of(record.members, elsewhere);
 }
@@ -28,7 +36,7 @@ Seats choose_sync_set(const ShardRecord& record, const std::string& primary, con
   take([&](const std::string& name) { return may_be_sync(record, primary, name); });
   // Until the other zone is there, the primary's own is better than its disk alone.
   if (left.empty() && current.empty() && record.growing)
-    take([&](const std::string& name) { return record.member(name) != nullptr && !record.is_barred(name); });
+    take([&](const std::string& name) { return may_save(record, name); });
   if (left.empty()) return current;
   const Fitness best = std::ranges::max(left, {}, &StandbyFitness::fitness).fitness;
 
@@ -46,7 +54,8 @@ Seats choose_sync_set(const ShardRecord& record, const std::string& primary, con
       return record.member(taken.name)->zone == record.member(standby.name)->zone;
     });
     const bool outclassed = standby.fitness < std::min(best, Fitness::kFitToStay);
-    return std::tuple(outclassed, !is_seated(standby), zone_taken, standby.name);
+    // A second zone comes before a seat, or one restart would leave both seats in one zone for good.
+    return std::tuple(outclassed, zone_taken, !is_seated(standby), standby.name);
   };
   while (chosen.size() < kSyncSetSize && !left.empty()) {
     const auto next = std::ranges::min_element(left, {}, handicap);

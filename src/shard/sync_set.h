@@ -11,7 +11,7 @@ namespace tideline {
 inline constexpr std::size_t kSyncSetSize = 2;
 
 // Where the members that are not barred span zones, only another zone may save the primary's writes. A member
-// without a zone may be in any.
+// without a zone may be in any. A newcomer takes neither part.
 [[nodiscard]] bool may_be_sync(const ShardRecord& record, std::string_view primary, std::string_view standby);
 
 // Promptness chooses among standbys, and is never a reason to do without one. The gap between the last two
@@ -30,8 +30,8 @@ struct StandbyFitness {
   Incarnation incarnation{};
 };
 
-// The set to aim for. Standbys that are not listed are lost. It is empty only if `current` is, or the
-// primary is the only member. A member that has restarted joins anew.
+// The set to aim for, in two zones if standbys of two are fit. Standbys that are not listed are lost. It is
+// empty only if `current` is, or the primary is the only member. A member that has restarted joins anew.
 [[nodiscard]] Seats choose_sync_set(const ShardRecord& record, const std::string& primary,
                                     const Seats& current, std::span<const StandbyFitness> standbys);
 

@@ -6,6 +6,7 @@ import signal
 import harness
 import pytest
 from harness import Payments, eventually, position
+from unwitnessed_member import add_behind_the_standbys_backs
 
 PAID = "SELECT * FROM payments"
 
@@ -131,7 +132,7 @@ def test_recovering_etcd_misses_a_member_that_the_others_never_heard_of(new_shar
     shard.sql(Payments.TABLE)
     shard.await_replay()
     shard.run("cluster", "stop", "n2")
-    shard.run("node", "add", "n3")
+    add_behind_the_standbys_backs(shard, "n3", "n2")
     shard.sql("INSERT INTO payments VALUES (1, 5)")
     shard.kill("n1", "n3")
     empty_etcd(shard)

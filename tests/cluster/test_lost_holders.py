@@ -3,6 +3,7 @@
 import shutil
 import signal
 
+import pytest
 from harness import PROGRAM, Payments, eventually
 
 PAY = "INSERT INTO payments VALUES (%s, 5)"
@@ -51,13 +52,33 @@ def test_a_node_starts_while_a_look_at_the_repository_hangs(lone_node):
     lone_node.primary()
 
 
-def test_the_dead_standby_of_two_machines_is_replaced(machines):
+def replace_n2_once_n4_serves(machines, spawn):
+    new = (machines.place("n4"), "--node-set", f"data_dir={machines.data('n4')}")
+    command = spawn(
+        "replace", PROGRAM, "node", "replace", "n2", *new, "--config", machines.kit / "shard.toml"
+    )
+    said = machines.kit.parent / "replace.log"
+    eventually(
+        "it waits for n4", lambda: "It may then lead" in said.read_text() or command.poll() is not None
+    )
+    assert command.poll() is None, said.read_text()
+    assert machines.status()["sync_set"] == ["n2"]  # So nothing is saved on one disk meanwhile.
+    machines.install("n4")
+    machines.start("n4", *(["serve-etcd"] if "tideline-etcd" in said.read_text() else []), "serve")
+    assert command.wait(120) == 0
+
+
+@pytest.mark.parametrize("copies", ["one", "two"])
+def test_the_dead_standby_of_two_machines_is_replaced(machines, spawn, copies):
     machines.sql(Payments.TABLE)
     machines.run("node", "remove", "n3")
     machines.processes["n2", "serve"].kill()
     machines.await_state("n2", "down")
-    assert "one disk" in machines.refusal("node", "replace", "n2", machines.place("n4"))
-    machines.add("n4", "replace", "--accept-one-copy", "n2")
+    assert "one disk" in machines.refusal("node", "remove", "n2")
+    if copies == "one":
+        machines.add("n4", "replace", "--accept-one-copy", "n2")
+    else:
+        replace_n2_once_n4_serves(machines, spawn)
     machines.await_sync_set("n4")
     machines.sql(PAY, [1])
 
@@ -69,18 +90,7 @@ def test_a_dead_standby_is_replaced_beside_a_barred_one(machines, spawn):
     machines.await_sync_set("n2")
     machines.processes["n2", "serve"].kill()
     machines.await_state("n2", "down")
-    new = (machines.place("n4"), "--node-set", f"data_dir={machines.data('n4')}")
-    command = spawn(
-        "replace", PROGRAM, "node", "replace", "n2", *new, "--config", machines.kit / "shard.toml"
-    )
-    said = machines.kit.parent / "replace.log"
-    eventually(
-        "it waits for n4", lambda: "It may then lead" in said.read_text() or command.poll() is not None
-    )
-    assert command.poll() is None, said.read_text()
-    machines.install("n4")
-    machines.start("n4", *(["serve-etcd"] if "tideline-etcd" in said.read_text() else []), "serve")
-    assert command.wait(120) == 0
+    replace_n2_once_n4_serves(machines, spawn)
     machines.await_sync_set("n4")
     machines.sql(PAY, [1])
 

@@ -9,6 +9,7 @@ import harness
 import pytest
 from harness import Payments, eventually
 from unarchived_writes import crash, repository_away
+from unwitnessed_member import add_behind_the_standbys_backs
 
 from tests.cluster.test_older_etcd import leader_or_reason, snapshot_etcd
 from tests.cluster.test_sync_set import lose_together
@@ -90,13 +91,15 @@ def test_a_removal_that_no_standby_hears_of_needs_the_repository(steady_shard):
 
 
 def pay_with_a_newcomer_and_put_n1_back(new_shard):
-    """Leaves n1 down on an older disk, n4 down with the only copy of a payment, and the repository away."""
+    """Leaves n1 down on an older disk, n4 down with the only copy of a payment, and the repository away.
+
+    n4 replaces n2, which runs on all the same.
+    """
     shard = new_shard().up(settings=["failover_timeout=5s"])
     primary = shard.conninfo("n1")
     with behind_the_standbys_backs(shard):
         shard.snapshot("n1", "older")
-        shard.run("node", "add", "n4")
-        shard.await_sync_set("n4")
+        add_behind_the_standbys_backs(shard, "n4", "n2")
         (shard.dir / "repo").rename(shard.dir / "unmounted")
         harness.sql(primary, PAY)
         shard.kill("n4")
@@ -119,6 +122,25 @@ def test_so_does_the_primarys_machine_while_the_repository_is_away(new_shard):
     shard = pay_with_a_newcomer_and_put_n1_back(new_shard)
     shard.run("cluster", "start", "n1", check=False)
     assert not leader_or_reason(shard, "n1", "newer shard record", "gone back in time")
+
+
+def test_a_forgotten_newcomer_stops_an_election_while_the_repository_is_away(new_shard, run_dir):
+    shard = pay_with_a_newcomer_and_put_n1_back(new_shard)
+    shard.run("cluster", "stop", "n2")  # It was replaced.
+    shutil.rmtree(run_dir)
+    shard.run("cluster", "start", "n1", check=False)
+    assert not leader_or_reason(shard, "n1", "gone back in time", "waiting for the log of n2")
+
+
+def test_replacing_one_of_two_lost_standbys_resumes_writes(steady_shard):
+    shard = steady_shard
+    shard.sql(Payments.TABLE)
+    lose_together(shard, *STANDBYS)
+    assert "tideline node replace" in shard.refusal("node", "add", "n4")
+    assert [node["name"] for node in shard.status()["nodes"]] == ["n1", *STANDBYS]
+    shard.run("node", "replace", "n2", "n4")
+    shard.sql(PAY)
+    assert [node["name"] for node in shard.status()["nodes"]] == ["n1", "n3", "n4"]
 
 
 @pytest.mark.parametrize("witness", ["machine", "archive"])

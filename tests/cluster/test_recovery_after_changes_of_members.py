@@ -11,6 +11,7 @@ from test_last_writes import PAID, PAY
 from test_older_etcd import leader_or_reason, snapshot_etcd
 from test_recovery_with_lost_disks import await_copy_of_record, restart_beside_an_empty_etcd
 from unarchived_writes import TABLE, crash
+from unwitnessed_member import add_behind_the_standbys_backs
 
 
 def refusal_of_recovery(shard, *words):
@@ -41,8 +42,7 @@ def pay_and_crash(shard, *names):
 
 def test_the_repository_shows_a_newcomer_that_the_recovery_does_not_know(new_shard):
     shard = stop_the_standby_of_a_pair(new_shard)
-    shard.run("node", "add", "n3", env=ARCHIVE_NOTHING)
-    shard.await_sync_set("n3")
+    add_behind_the_standbys_backs(shard, "n3", "n2", env=ARCHIVE_NOTHING)
     paid = pay_and_crash(shard, "n1", "n3")
     restart_beside_an_empty_etcd(shard, ["n2"])
     refusal = refusal_of_recovery(harness.Shard("--config", shard.dir / "n2.toml"), "--without", "n1")

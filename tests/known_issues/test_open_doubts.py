@@ -9,6 +9,7 @@ from etcd_gateway import etcd_gateway
 from harness import Payments, eventually
 from known_issues import known_issue, shows_the_bug
 from unarchived_writes import crash
+from unwitnessed_member import add_behind_the_standbys_backs
 
 from tests.cluster.test_members_left_behind import behind_the_standbys_backs, remove_the_standbys
 from tests.cluster.test_older_etcd import freeze, leader_or_reason
@@ -72,9 +73,10 @@ def test_the_original_elects_after_a_copy_has_changed_its_members(new_shard, run
     copy.run("cluster", "up")
     copy.run("pause")
     copy.run("switchover")
-    for name in copy.standbys():
+    standbys = copy.standbys()
+    for name in standbys:
         copy.run("cluster", "stop", name)
-    copy.run("node", "add", "n4")
+    add_behind_the_standbys_backs(copy, "n4", standbys[0])
     copy.down()
     for mark in run_dir.iterdir():  # The copy had other machines.
         mark.unlink()

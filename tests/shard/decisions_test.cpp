@@ -379,6 +379,26 @@ TEST(SyncSet, AFarZoneIsBetterThanThePrimarysOwnOrNone) {
   EXPECT_THAT(choose(record, {{"n2", kFitToJoin}, {"n3", kFitToJoin}, {"n4", kFar}}), ElementsAre("n4"));
 }
 
+TEST(SyncSet, GivesASeatUpForAFitStandbyOfAnotherZone) {
+  using enum Fitness;
+  ShardRecord record = five_nodes();
+  record.members = {{"n1", "a"}, {"n2", "b"}, {"n3", "b"}, {"n4", "c"}};
+  EXPECT_THAT(choose(record, {{"n2", kFitToJoin}, {"n3", kFitToJoin}, {"n4", kFitToJoin}}),
+              ElementsAre("n2", "n4"));
+  EXPECT_THAT(choose(record, {{"n2", kFitToJoin}, {"n3", kFitToJoin}, {"n4", kFitToStay}}),
+              ElementsAre("n2", "n3"));
+}
+
+TEST(SyncSet, ANewcomerNeitherSavesWritesNorLeads) {
+  ShardRecord record = five_nodes();
+  record.newcomers = {"n5"};
+  EXPECT_THAT(choose(record, {{"n5", Fitness::kFitToJoin}}), ElementsAre("n2", "n3"));
+  EXPECT_FALSE(may_be_sync(record, "n5", "n1"));
+  record.growing = true;
+  record.sync_set.clear();
+  EXPECT_THAT(choose(record, {{"n5", Fitness::kFitToJoin}}), IsEmpty());
+}
+
 TEST(SyncSet, ASlowMemberThatRestartedIsRecordedAgain) {
   const std::vector<StandbyFitness> standbys = {{"n2", Fitness::kFitToStay, Incarnation{3}}};
   EXPECT_THAT(choose_sync_set(five_nodes(), "n1", {{"n2", Incarnation{1}}}, standbys),

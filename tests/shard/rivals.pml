@@ -5,8 +5,11 @@
  * primary may save without it, and no follower may cut it away. failover.pml has the finer steps of streaming.
  *
  * A round of questions is one step here, in which any set of members answers. Anything may happen between the
- * rounds. There are no zones or rollbacks. With ALONE, a primary may remove its last standby, and with
- * ONE_ADDRESS the shard gives only the notices that every shard does. WITH_MEMORY, etcd goes back unnoticed.
+ * rounds. The repository is away whenever the program would go on without it. There are no rollbacks.
+ *
+ * With ALONE, a primary may remove its last standby, and with ONE_ADDRESS the shard gives only the notices that
+ * every shard does. WITH_MEMORY, etcd goes back unnoticed. With MOST_RAN_ON, it goes back although most of its
+ * processes run on, and members that are removed stay off. With REPLACE, so does one that a newcomer replaces.
  *
  * Each OMIT_ macro leaves out one safeguard. WATCH is the rule of 0.5.0, with the timing that it assumed, and
  * LATE_ANSWER, QUICK_RETURN and UNPROVEN_REMOVAL each add one of the ways in which that lost writes.
@@ -20,6 +23,9 @@
 #ifndef SYNC
 #define SYNC 6 /* The first sync set. Node 0 is the primary. */
 #endif
+#ifndef ZONE
+#define ZONE 0 /* The set of those in a second zone. */
+#endif
 #ifndef SEATS
 #define SEATS 1 /* The most in a later one. */
 #endif
@@ -28,6 +34,13 @@
 #endif
 #ifndef CLAIMS
 #define CLAIMS 1
+#endif
+#ifdef FORGETTING /* A much smaller search: a member is added only before etcd goes back, and claims come after. */
+#define MAY_ADD (returns == 0)
+#define MAY_CLAIM (returns > 0)
+#else
+#define MAY_ADD true
+#define MAY_CLAIM true
 #endif
 #ifndef CHANGES
 #define CHANGES 1
@@ -45,7 +58,7 @@
 #define REMOVALS 0
 #endif
 
-#define RECORDS (2 + 2 * CLAIMS + CHANGES + CONFIRMATIONS + REMOVALS + NODES - MEMBERS)
+#define RECORDS (2 + 2 * CLAIMS + CHANGES + CONFIRMATIONS + REMOVALS + 2 * (NODES - MEMBERS))
 #define BIT(n) (1 << (n))
 #define HAS(set, n) (((set) >> (n)) & 1)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
@@ -57,7 +70,7 @@
 #define WHEN(condition, action) if :: condition -> action :: else fi
 
 typedef Record {
-  byte members; byte claimed; byte timeline; byte primary; byte sync;
+  byte members; byte claimed; byte timeline; byte primary; byte sync; byte newcomers;
   byte named[NODES]; /* Which run of each. */
   byte epoch; bool confirmed; byte departed; bool departed_lost;
   bool landed; /* Otherwise it is on its way, to replace one of `revision` - 1. */
@@ -79,9 +92,10 @@ Node node[NODES];
 byte notice[NODES + 1], givers[NODES + 1];
 byte number[CLAIMS + 2], parent[CLAIMS + 2];
 byte records = 1, etcd = 1, timelines = 1;
-bool ran_on = true;
+bool ran_on = true, welcomed;
 byte written_on; /* The write's timeline, once it is saved. */
 byte weak = NOBODY, lost;
+byte gone; /* These were replaced or removed, and stay off. */
 byte alone = NOBODY; /* It saved the write on one disk, which is then assumed to last. */
 byte changes, restarts, returns, confirmations, removals;
 
@@ -91,7 +105,12 @@ hidden byte n, t, ok, rival, suspects, unnamed, extra, answers, best, rank, best
 #define ME node[i]
 #define NEW record[records]
 #define NAMED(r, n) (record[r].named[n] == node[n].process)
-#define SAVERS(r) (record[r].sync | BIT(record[r].primary))
+#define HOLDERS(r) (record[r].sync | BIT(record[r].primary))
+#define IN_TWO_ZONES(set) (((set) & ZONE) != 0 && ((set) & ~ZONE) != 0)
+#define SAVERS(r) (COUNT(record[r].members) == 3 && IN_TWO_ZONES(record[r].members) -> record[r].members : HOLDERS(r))
+#define MAY_SAVE(r) (record[r].members & ~record[r].newcomers)
+#define PARTNERS(r) (MAY_SAVE(r) & (IN_TWO_ZONES(MAY_SAVE(r)) -> (HAS(ZONE, i) -> ~ZONE : ZONE) : ALL))
+#define OFF (lost | gone)
 #define SIZE(r) (COUNT(record[r].members) + record[r].departed)
 #define IS_RIVALS(r, n) (notice[n] > record[r].epoch || (notice[n] == record[r].epoch && (givers[n] & ~answers) != 0))
 
@@ -100,7 +119,7 @@ inline derive(from) {
   NEW.members = record[from].members; NEW.claimed = record[from].claimed; NEW.timeline = record[from].timeline;
   NEW.primary = record[from].primary; NEW.sync = record[from].sync; NEW.epoch = record[from].epoch;
   NEW.confirmed = record[from].confirmed; NEW.departed = record[from].departed;
-  NEW.departed_lost = record[from].departed_lost;
+  NEW.departed_lost = record[from].departed_lost; NEW.newcomers = record[from].newcomers;
   EACH(n) { NEW.named[n] = record[from].named[n] }
   NEW.revision = record[from].revision + 1
 }
@@ -148,7 +167,8 @@ inline judge(r, latest) {
   ok = ok || (record[r].claimed == record[r].timeline && record[r].primary == i && NAMED(r, i) &&
               ME.basis == r && (record[r].sync & answers & ~unnamed) != 0);
 #ifndef ONE_ADDRESS
-  ok = ok || (suspects == 2 && record[r].confirmed && !rival && (COUNT(record[r].members) > 3 || hidden_savers <= 1));
+  ok = ok || (suspects == 2 && record[r].confirmed && record[r].sync != 0 && !rival &&
+              (COUNT(record[r].members) > 3 || hidden_savers <= 1));
 #endif
 #endif
   EACH(n) {
@@ -184,16 +204,22 @@ inline give_notice(r) {
 }
 
 /* Node i, and `other` if that is one of `set`, or else the repository. */
-#define WITH_ONE(other, set) (BIT(i) | ((other) != i && HAS((set) & ~lost, other) -> BIT(other) : BIT(REPOSITORY)))
+#define WITH_ONE(other, set) (BIT(i) | ((other) != i && HAS((set) & ~OFF, other) -> BIT(other) : BIT(REPOSITORY)))
 
-/* After judge(). A primary may have left all the others behind. */
+/* After judge(). A primary may have left all the others behind. The candidate waits for the repository only if it
+ * is a single node, or if a member is silent and most of etcd has restarted. */
 inline rule_out_lone_rival(r) {
   t = record[r].primary;
+#ifdef MOST_RAN_ON
+  rival = false;
+#endif
   WHEN(!ran_on && !(HAS(answers, t) && NAMED(r, t)) &&
-       (notice[REPOSITORY] > record[r].epoch || (rival && (record[r].members & ~answers & ~lost) != 0)), ok = false)
+       ((COUNT(record[r].members) == 1 && notice[REPOSITORY] > record[r].epoch) ||
+        (rival && (record[r].members & ~answers & ~lost) != 0)), ok = false)
 }
 
 inline require_pairs(r) {
+  WHEN(record[r].sync == 0 && record[r].primary != i, ok = false);
   EACH(n) {
     t = record[r].primary;
     WHEN(HAS(record[r].sync, n) && !(HAS(answers, t) && NAMED(r, t)) && !(HAS(answers, n) && NAMED(r, n)) &&
@@ -207,7 +233,7 @@ inline follow(who) {
   t = ME.log;
   do :: t != 0 && t != written_on -> t = parent[t] :: else -> break od;
   promise(who, ME.promised);
-  ok = node[who].promised == ME.promised && !HAS(lost, who);
+  ok = node[who].promised == ME.promised && !HAS(OFF, who);
 #ifndef OMIT_KEEPING_UNKNOWN_TIMELINES
   ok = ok && !(node[who].holds && t == 0);
 #endif
@@ -230,9 +256,9 @@ inline fence() {
   ok = ok && record[etcd].claimed == ME.promised;
 #endif
 #ifndef OMIT_FENCING_TWO
-  ok = ok && COUNT(answers) >= 2;
+  ok = ok && (COUNT(answers) >= 2 || record[ME.basis].sync == 0);
   witnesses = BIT(i) | BIT(REPOSITORY);
-  WHEN(ok && SIZE(ME.basis) <= 3 && COUNT(answers & SAVERS(ME.basis)) < 2, give_notice(ME.basis));
+  WHEN(ok && record[ME.basis].sync != 0 && SIZE(ME.basis) <= 3 && COUNT(answers & SAVERS(ME.basis)) < 2, give_notice(ME.basis));
 #endif
   rank = 0; best = 1; best_holds = false;
   EACH(n) {
@@ -287,7 +313,7 @@ inline go_back(r) {
   skip
 }
 
-#define MAYBE(set, n) if :: (n) < NODES && (n) != i && !HAS(lost, n) -> set = set | BIT(n) :: true fi
+#define MAYBE(set, n) if :: (n) < NODES && (n) != i && !HAS(OFF, n) -> set = set | BIT(n) :: true fi
 inline choose(set) { MAYBE(set, 0); MAYBE(set, 1); MAYBE(set, 2); MAYBE(set, 3); MAYBE(set, 4) }
 inline choose_one() { select (seats : 0 .. NODES - 1); skip }
 inline choose_heard() { heard = BIT(i); choose(heard) }
@@ -300,6 +326,11 @@ inline notify(r) {
   }
 }
 
+#if defined(MOST_RAN_ON) && !defined(OMIT_STOPPING_THE_REMOVED)
+#define RETIRE(set) gone = gone | (set)
+#else
+#define RETIRE(set) skip
+#endif
 #define READS_OWN_CLAIM (record[etcd].claimed == ME.promised && record[etcd].epoch >= ME.told)
 #define GIVES_UP_A_DISK (ME.phase != leads && !HAS(heard, seats)) /* Then no other is lost or older. */
 #define BUSY(n) ((n) < NODES && node[(n) % NODES].phase != idle && node[(n) % NODES].phase != leads)
@@ -321,11 +352,11 @@ init {
   :: atomic {
     select (i : 0 .. NODES - 1);
     if
-    :: HAS(lost, i)
+    :: HAS(OFF, i)
     :: else ->
       if
       :: d_step { promise(i, record[etcd].claimed) }
-      :: ME.phase == idle && timelines <= CLAIMS && HAS(record[etcd].members & CANDIDATES, i) ->
+      :: ME.phase == idle && timelines <= CLAIMS && MAY_CLAIM && HAS(MAY_SAVE(etcd) & CANDIDATES, i) ->
 #ifndef OMIT_NOTICE_OF_ELECTIONS
          WHEN(SIZE(etcd) > 3, notify(etcd));
 #endif
@@ -336,16 +367,21 @@ init {
       :: ME.phase == fencing -> choose_heard(); d_step { fence() }
       :: (ME.phase == won || (ME.phase == leads && changes < CHANGES)) && READS_OWN_CLAIM ->
          choose(seats);
-         WHEN(COUNT(seats) > SEATS || (seats & ~record[etcd].members) != 0, seats = 0);
+         WHEN(COUNT(seats) > SEATS || (seats & ~PARTNERS(etcd)) != 0, seats = 0);
          WHEN(seats != 0, choose_heard(); d_step { check_seats() });
 #ifndef OMIT_NOTICE_OF_SEATS
-         WHEN(seats != 0 && ((seats | BIT(i)) & ~SAVERS(etcd)) != 0 && (ME.phase == leads || SIZE(etcd) <= 3),
+         WHEN(seats != 0 && record[etcd].sync != 0 && ((seats | BIT(i)) & ~SAVERS(etcd)) != 0 && (ME.phase == leads || SIZE(etcd) <= 3),
               notify(etcd));
 #endif
          WHEN(seats != 0, d_step { seat() })
+#if MEMBERS == 1
+      :: ME.phase == won && READS_OWN_CLAIM && record[etcd].sync == 0 ->
+         choose_heard(); d_step { check_seats(); WHEN(ok, seat()) }
+      :: d_step { ME.phase == leads && record[ME.basis].sync == 0 -> assert(written_on == 0 || ME.holds) }
+#endif
 #ifdef ALONE
       :: ME.phase == leads && changes < CHANGES && READS_OWN_CLAIM && COUNT(record[etcd].members) == 2 ->
-         choose_heard(); d_step { check_seats(); WHEN(ok, seat(); NEW.members = BIT(i)) }
+         choose_heard(); d_step { check_seats(); WHEN(ok, seat(); NEW.members = BIT(i); RETIRE(ALL & ~BIT(i))) }
       :: d_step { ME.phase == leads && record[ME.basis].sync == 0 ->
            WHEN(written_on == 0, written_on = ME.log; ME.holds = true; alone = i); assert(ME.holds) }
 #endif
@@ -370,7 +406,7 @@ init {
                      NEW.departed = 0; NEW.departed_lost = false; ME.basis = records }
          fi
 #if MEMBERS < NODES
-      :: ME.phase == leads && READS_OWN_CLAIM && record[etcd].members != ALL && removals == 0 ->
+      :: ME.phase == leads && READS_OWN_CLAIM && record[etcd].members != ALL && removals == 0 && MAY_ADD ->
          choose_heard(); choose_one();
          d_step {
            gather(ME.basis, ME.promised); judge(ME.basis, etcd);
@@ -378,14 +414,33 @@ init {
 #ifdef ONE_ADDRESS
            witnesses = WITH_ONE(seats, record[etcd].members);
 #endif
-           WHEN(ok, store(etcd, BIT(i)));
+           WHEN(ok && MEMBERS >= 3, store(etcd, BIT(i)));
            if
-           :: ok -> removals++; derive(etcd); NEW.members = ALL; NEW.epoch++; NEW.confirmed = false; land(records); tell(i, etcd)
-#ifndef OMIT_TELLING_OF_A_NEWCOMER
-                    ; witnesses = WITH_ONE(seats, BIT(MEMBERS) - 1); store(etcd, 0)
+           :: ok -> removals++; derive(etcd); NEW.members = ALL; NEW.epoch++; NEW.confirmed = false; land(records); tell(i, etcd);
+                    NEW.newcomers = BIT(NODES - 1);
+#ifdef REPLACE
+                    WHEN(seats < MEMBERS && seats != i, gone = BIT(seats); stop_turn(seats); NEW.newcomers = 0);
 #endif
+                    witnesses = BIT(i); store(etcd, 0)
            :: else
            fi
+         }
+      :: ME.phase == leads && READS_OWN_CLAIM && record[etcd].newcomers != 0 && !welcomed -> /* It confirms that. */
+         choose_heard(); choose_one();
+         d_step {
+           gather(ME.basis, ME.promised); judge(ME.basis, etcd);
+           witnesses = WITH_ONE(seats, MAY_SAVE(etcd));
+#ifdef OMIT_TELLING_OF_A_NEWCOMER
+           witnesses = 0;
+#endif
+#if MEMBERS > 1 && !defined(OMIT_OLD_WITNESS)
+           ok = ok && !HAS(witnesses, REPOSITORY);
+#endif
+           WHEN(ok, store(etcd, 0); welcomed = true; derive(etcd); NEW.newcomers = 0; NEW.confirmed = true; land(records));
+#ifndef OMIT_SUSPECTING_THE_NEWCOMER
+           WHEN(ok, ME.basis = records);
+#endif
+           skip
          }
 #endif
       :: removals < REMOVALS && HAS(record[etcd].members & (CANDIDATES | 1), i) ->
@@ -399,14 +454,14 @@ init {
            ok = true;
 #endif
            if
-           :: ok && !HAS(SAVERS(etcd), seats) && HAS(record[etcd].members, seats) ->
+           :: ok && !HAS(HOLDERS(etcd), seats) && HAS(record[etcd].members, seats) ->
               WHEN(COUNT(record[etcd].members) == 4, witnesses = BIT(i) | BIT(REPOSITORY); give_notice(etcd));
 #ifndef OMIT_NOTICE_OF_A_PAIR
               witnesses = record[etcd].members & ~BIT(seats);
               WHEN(COUNT(witnesses) == 2,
                    WHEN((witnesses & ~heard) != 0, witnesses = BIT(i) | BIT(REPOSITORY)); store(etcd, BIT(ENDED)));
 #endif
-              removals++; derive(etcd); NEW.members = NEW.members & ~BIT(seats);
+              removals++; derive(etcd); NEW.members = NEW.members & ~BIT(seats); RETIRE(BIT(seats));
 #ifndef WATCH
               WHEN(ME.phase == leads && READS_OWN_CLAIM, NEW.epoch++; NEW.confirmed = false);
               WHEN(GIVES_UP_A_DISK, weak = seats; NEW.departed_lost = true);

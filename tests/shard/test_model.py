@@ -52,6 +52,9 @@ def test_counting_a_name_in_place_of_an_incarnation_loses_one(folder):
 
 FOUR = "NODES=4 RESTARTS=0 CANDIDATES=2"
 ALONE = "SYNC=2 RESTARTS=0 CANDIDATES=2 REMOVALS=1 ALONE"
+ONE_GROWS = "NODES=2 MEMBERS=1 SYNC=0"
+TWO_GROW = "NODES=3 MEMBERS=2 SYNC=2"
+THREE_GROW = "NODES=4 MEMBERS=3 CANDIDATES=2 ONE_ADDRESS FORGETTING"
 
 
 @pytest.mark.parametrize(
@@ -67,6 +70,11 @@ ALONE = "SYNC=2 RESTARTS=0 CANDIDATES=2 REMOVALS=1 ALONE"
         ALONE,
         "SYNC=2 ONE_ADDRESS",
         f"{FOUR} MEMBERS=3 ONE_ADDRESS",
+        f"{ALONE} MOST_RAN_ON",
+        "SYNC=4 ZONE=4 WITHOUT MOST_RAN_ON",
+        f"{ONE_GROWS} CLAIMS=2 WITHOUT MOST_RAN_ON",
+        f"{TWO_GROW} REPLACE MOST_RAN_ON",
+        f"{TWO_GROW} REPLACE MOST_RAN_ON ZONE=4",
         "WATCH",
         f"{FOUR} WATCH REMOVALS=1",
     ],
@@ -92,9 +100,13 @@ def test_no_write_is_lost_when_etcd_goes_back(folder, world):
         f"{FOUR} OMIT_HEEDING_NOTICES",
         f"{FOUR} OMIT_NOTICE_OF_ELECTIONS",
         f"{FOUR} OMIT_LOOKING_AGAIN",
-        f"{FOUR} MEMBERS=3 OMIT_LOOKING_FOR_A_LONE_RIVAL",
+        f"{ALONE} OMIT_LOOKING_FOR_A_LONE_RIVAL",
+        f"{ALONE} MOST_RAN_ON OMIT_STOPPING_THE_REMOVED",
         f"{ALONE} OMIT_NOTICE_OF_A_PAIR",
-        "NODES=4 CANDIDATES=2 MEMBERS=3 ONE_ADDRESS OMIT_TELLING_OF_A_NEWCOMER",
+        f"{ONE_GROWS} OMIT_TELLING_OF_A_NEWCOMER",
+        f"{THREE_GROW} OMIT_TELLING_OF_A_NEWCOMER",
+        f"{TWO_GROW} CANDIDATES=3 OMIT_OLD_WITNESS",
+        f"{TWO_GROW} CANDIDATES=2 OMIT_SUSPECTING_THE_NEWCOMER",
     ],
 )
 def test_the_old_rule_loses_one_and_so_does_leaving_out_a_safeguard(folder, world):

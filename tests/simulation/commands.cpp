@@ -76,7 +76,7 @@ Result<std::string> Commands::switchover(const std::string& to) {
 // The node runs whether or not it was registered, as it would after a command that timed out.
 Host* Commands::add_member() {
   Host& added = shard_.add_host();
-  return run_on(shard_.primary(), [&added](Node& node) { return node.add_member(added.member(), false); })
+  return run_on(shard_.primary(), [&added](Node& node) { return node.add_member(added.member(), false, ""); })
              ? &added
              : nullptr;
 }

@@ -61,7 +61,10 @@ void Rivals::leave_the_standbys_behind() {
     for (Machine* machine : {&primary.machine, &added.machine, &shard_.etcd.machine})
       cut_apart(host->machine, *machine, healed);
   }
-  if (!primary.ask<void>(5s, [&added](Node& node) { return node.add_member(added.member(), false); })) return;
+  const auto replace = [&added, old = others.front()->config.name](Node& node) {
+    return node.add_member(added.member(), false, old);
+  };
+  if (!primary.ask<void>(5s, replace)) return;
   if (!eventually(5s, [&] { return shard_.record().is_sync(added.config.name); })) return;
   refuse_the_repository(dice().one_in(2) ? healed : healed + kTimeToErr);
   load_.pay_at(primary);

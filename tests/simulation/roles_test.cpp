@@ -14,29 +14,34 @@ void require_the_payment(Script& script) {
     broken("lost write", "{} leads with the payments {}", script.shard.record().primary, rows);
 }
 
-// Each does all that the record of etcd and the machine of n1 are to forget.
+// Has etcd and the whole machine of n1 forget all that happens after it is made.
 class Forgetting {
  public:
-  static constexpr Duration kCut = 2min;
+  static constexpr Duration kCut = 1min;
 
-  // Cuts the standbys off.
-  explicit Forgetting(Script& script) : script_(script) {
+  explicit Forgetting(Script& script) : script_(script), members_(script.shard.members()) {
     script.sql(kCreate);
     script.await_archive();
-    for (Host* member : script.shard.members()) {
-      if (member != &script.node("n1")) script.isolate(*member, kCut);
-    }
-    pass(100ms);
+    pass(1s);  // For the standbys.
     machine_ = Script::copy_of(script.node("n1"));
     record_ = script.shard.etcd.entries;
-    members_ = script.shard.members();
   }
+
+  void cut_the_standbys_off() {
+    for (Host* member : members_) {
+      if (member != &script_.node("n1")) script_.isolate(*member, kCut);
+    }
+    heals_ = true_time() + kCut;
+  }
+
+  // It stays off.
+  void retire(Host& host) { std::erase(members_, &host); }
 
   // Only the old members run afterwards, and each has restarted.
   void put_back() {
     for (Host& host : script_.shard.hosts) Script::power_off(host);
     Script::put_back(script_.node("n1"), std::move(machine_));
-    pass(heals_ - true_time() + 2s);
+    pass(std::max<Duration>(heals_ - true_time(), 0s) + 2s);
     tell("ETCD goes back");
     script_.shard.etcd.go_back_to(record_);
     for (Host* member : members_) member->down_until = {};
@@ -46,15 +51,15 @@ class Forgetting {
     const auto none_leads = [&] {
       return std::ranges::none_of(members_, [](const Host* host) { return host->is(NodeState::kPrimary); });
     };
-    script_.keep("nobody leads without the payment", none_leads, 5min);
+    script_.keep("nobody leads without the payment", none_leads, 1min);
   }
 
  private:
   Script& script_;
-  const Time heals_ = true_time() + kCut;
+  std::vector<Host*> members_;
+  Time heals_ = true_time();
   MachineCopy machine_;
   std::map<std::string, EtcdEntry> record_;
-  std::vector<Host*> members_;
 };
 
 // The one that is alone in the sync set can only go last.
@@ -74,6 +79,7 @@ INSTANTIATE_TEST_SUITE_P(Roles, SlowRepository, testing::Values(1200ms, 10s));
 TEST_P(SlowRepository, StillShowsAChangeOfMembers) {
   play_script({}, [](Script& script) {
     Forgetting forgetting(script);
+    forgetting.cut_the_standbys_off();
     remove_the_standbys(script);
     script.sql(kPay);
     script.await_archive();
@@ -86,6 +92,7 @@ TEST_P(SlowRepository, StillShowsAChangeOfMembers) {
 TEST_P(SlowRepository, StillShowsWhatThePrimaryOfAPairSavedAlone) {
   play_script({.zones = {"", ""}}, [](Script& script) {
     Forgetting forgetting(script);
+    forgetting.cut_the_standbys_off();
     script.set_repository_away(true);  // So only its archive can tell.
     remove_the_standbys(script);
     script.set_repository_away(false);
@@ -108,6 +115,129 @@ TEST_P(SlowRepository, OnlyDelaysASingleNodeAfterACrash) {
     script.start(script.node("n1"));
     script.await("n1 leads", [&] { return script.node("n1").is(NodeState::kPrimary); }, 100 * GetParam());
     require_the_payment(script);
+  });
+}
+
+Result<> add(Script& script, const Host& added, const std::string& replaced = "") {
+  return script.command("node add", script.node("n1"), [member = added.member(), replaced](Node& node) {
+    return node.add_member(member, false, replaced);
+  });
+}
+
+// Whatever the shard makes of the payment, it must not lose one that it has acknowledged.
+void pay_and_forget(Script& script, Forgetting& forgetting) {
+  pass(10s);
+  const bool is_saved = Script::try_sql(script.node("n1"), kPay, 20s).has_value();
+  forgetting.put_back();
+  script.set_repository_away(true);
+  if (is_saved) return forgetting.require_that_nobody_leads();
+  script.await_primary();
+}
+
+class Newcomer : public testing::TestWithParam<std::vector<std::string>> {};
+INSTANTIATE_TEST_SUITE_P(Roles, Newcomer,
+                         testing::Values(std::vector<std::string>{"", ""},
+                                         std::vector<std::string>{"", "", ""},
+                                         std::vector<std::string>{"a", "a", "b", "b", "c"}));
+
+TEST_P(Newcomer, IsRefusedWhileNoStandbyAnswers) {
+  play_script({.zones = GetParam()}, [](Script& script) {
+    const Host& added = script.shard.add_host("d");
+    Forgetting forgetting(script);
+    forgetting.cut_the_standbys_off();
+    const Result<> outcome = add(script, added);
+    pay_and_forget(script, forgetting);
+    if (outcome) broken("wrong outcome", "the node was added");
+  });
+}
+
+TEST_P(Newcomer, SavesNoWriteIfTheStandbysFallSilentAsItIsAdded) {
+  play_script({.zones = GetParam()}, [](Script& script) {
+    const Host& added = script.shard.add_host("d");
+    Forgetting forgetting(script);
+    script.faults.set_trap("members.before_add", [&](Host&) { forgetting.cut_the_standbys_off(); });
+    must("adding", add(script, added));
+    pay_and_forget(script, forgetting);
+  });
+}
+
+TEST_P(Newcomer, IsLetInOnceAStandbyReturns) {
+  play_script({.zones = GetParam()}, [](Script& script) {
+    const std::vector<Host*> old = script.shard.members();
+    const Host& added = script.shard.add_host("d");
+    script.faults.set_trap("members.before_add", [&](Host& primary) {
+      for (Host* host : old) {
+        if (host != &primary) Script::power_off(*host);
+      }
+    });
+    must("adding", add(script, added));
+    script.keep("it does not serve", [&] { return !added.serves(); });
+    script.start(*old.back());
+    script.await("it saves writes",
+                 [&] { return added.serves() && script.shard.record().is_sync(added.config.name); });
+  });
+}
+
+TEST_P(Newcomer, IsRememberedByAStandbyThatFailsAfterwards) {
+  play_script({.zones = GetParam()}, [](Script& script) {
+    const Host& added = script.shard.add_host("d");
+    Forgetting forgetting(script);
+    must("adding", add(script, added));
+    forgetting.cut_the_standbys_off();
+    script.sql(kPay);
+    forgetting.put_back();
+    script.set_repository_away(true);
+    forgetting.require_that_nobody_leads();
+  });
+}
+
+TEST_P(Newcomer, SavesWritesInPlaceOfAStandbyThatStaysOff) {
+  play_script({.zones = GetParam()}, [](Script& script) {
+    const Host& added = script.shard.add_host("d");
+    Forgetting forgetting(script);
+    forgetting.cut_the_standbys_off();
+    must("replacing", add(script, added, "n2"));
+    forgetting.retire(script.node("n2"));
+    script.sql(kPay);
+    forgetting.put_back();
+    script.set_repository_away(true);
+    forgetting.require_that_nobody_leads();
+  });
+}
+
+TEST(Roles, ASingleNodeGainsAMemberOnlyWithItsRepository) {
+  play_script({.zones = {""}}, [](Script& script) {
+    const Host& added = script.shard.add_host();
+    Forgetting forgetting(script);
+    script.set_repository_away(true);
+    if (add(script, added)) broken("wrong outcome", "the node was added");
+    script.set_repository_away(false);
+    script.faults.set_trap("members.before_add", [&](Host&) { script.set_repository_away(true); });
+    must("adding", add(script, added));
+    script.keep("it does not serve", [&] { return !added.serves(); });
+    script.set_repository_away(false);
+    script.await("it serves", [&] { return added.serves(); });
+    script.set_repository_away(true);
+    script.sql(kPay);
+    forgetting.put_back();
+    script.set_repository_away(false);
+    forgetting.require_that_nobody_leads();
+  });
+}
+
+TEST(Roles, TheSyncSetSpansTwoZonesAgainAfterARestart) {
+  play_script({.zones = {"a", "a", "b", "b", "c"}}, [](Script& script) {
+    script.sql(kCreate);
+    Script::power_off(script.node("n5"));
+    script.await("zone b has both seats",
+                 [&] { return script.shard.record().sync_set == Names{"n3", "n4"}; });
+    script.start(script.node("n5"));
+    script.await("n5 has a seat", [&] { return script.shard.record().is_sync("n5"); });
+    script.await_health();
+    script.set_repository_away(true);
+    for (const char* name : {"n3", "n4"}) Script::power_off(script.node(name));
+    script.shard.etcd.away_until = true_time() + kUntilStarted;
+    script.sql(kPay);
   });
 }
 

@@ -28,7 +28,7 @@ Result<Json> add_member(Node& node, const Json& given, Stop /*stop*/) {
   member.client = TRY(Address::parse(given.at("client_address").get<std::string>()));
   member.peer = TRY(Address::parse(given.at("peer_address").get<std::string>()));
   member.admin = TRY(Address::parse(given.at("admin_address").get<std::string>()));
-  return nothing(node.add_member(member, given.value("barred", false)));
+  return nothing(node.add_member(member, given.value("barred", false), given.value("replaces", "")));
 }
 
 Names names_in(const Json& given, const char* field) {

@@ -284,8 +284,7 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
     TRY(check_could_take(archive, record, probed, links.config.name));
     known.push_back(archive.as_report());
     // One that saves alone may come back on an older folder, which after this claim nothing else would show.
-    const bool saves_alone = record.members.size() == 1 || record.growing;
-    needs_archive = archive.is_ahead_of(record, probed) || (saves_alone && archive.end != Lsn());
+    needs_archive = archive.is_ahead_of(record, probed) || (record.saves_alone() && archive.end != Lsn());
     if (!losses.repository) TRY(check_keeps_rollback(record, probed, archive));
   } else {
     TRY(check_record_is_current(standing, links, record, probed, called_off, losses.members));

@@ -7,16 +7,31 @@
 #include "node/roles/notices.h"
 #include "node/roles/record_check.h"
 #include "node/roles/rival_check.h"
+#include "runtime/fault.h"
 #include "shard/whole_copies.h"
 
 namespace tideline {
 namespace {
 
 constexpr Duration kCountingTime = 5s;
+constexpr Duration kWaitForWitness = 10s;
+constexpr Duration kWaitForReplaced = 1s;
 constexpr Duration kLongestConfirmation = 3s;
 constexpr Duration kConfirmationPoll = 10ms;
 
 enum class Disk : bool { kKept, kDeclaredLost };
+
+bool is_old_standby(const ShardRecord& record, const std::string& name) {
+  return record.member(name) != nullptr && name != record.primary && !record.is_newcomer(name);
+}
+
+// Gives up after a while, since the primary goes on trying.
+void await_confirmation(Links& links, const std::stop_token& stop) {
+  for (const Instant deadline = now() + kLongestConfirmation; now() < deadline;) {
+    const ShardRecord record = *links.records.known();
+    if ((record.departed == 0 && record.newcomers.empty()) || !sleep_for(kConfirmationPoll, stop)) return;
+  }
+}
 
 // Removing the members that an election doubts must not be a way around that doubt.
 Result<Disk> check_before_removal(Standing& standing, Links& links, const std::string& name) {
@@ -67,7 +82,8 @@ Result<> check_copies_without(Standing& standing, Links& links, const std::strin
   return judge(links.peers->canvass(record.members, question, stop));
 }
 
-Result<> add_to_shard(Links& links, Service& service, const Member& member, bool barred) {
+Result<> add_to_shard(Standing& standing, Links& links, Service& service, const Member& member, bool barred,
+                      const std::string& replaced) {
   const auto leader = service.leader.borrow();
   if (!leader) return fail(not_primary(links));
   const std::stop_token& stop = leader.recalled();
@@ -78,11 +94,25 @@ Result<> add_to_shard(Links& links, Service& service, const Member& member, bool
     if (barred) (void)record.set_barred(member.name, true);  // Unless it is needed to save writes.
     if (record.claimed != leader->timeline()) return fail(not_primary(links));
     TRY(leader->sync_keeper().record_keeper().check({}, stop));
+    if (before.member(member.name) == nullptr || before.is_newcomer(member.name)) {
+      // The witness that counts is told after the swap. This only refuses what would be of no use.
+      // A standby that stays off is a suspect in every election on an earlier record, which is as good as its
+      // word.
+      const bool needs_witness = !is_old_standby(before, replaced);
+      const Result<> witnessed =
+          tell_old_witness(standing, links, before, needs_witness ? kWaitForWitness : kWaitForReplaced, stop);
+      if (!witnessed && needs_witness) return fail(witnessed.error());
+      std::erase(record.newcomers, member.name);
+      if (witnessed)
+        record.newcomers.insert(std::ranges::upper_bound(record.newcomers, member.name), member.name);
+    }
     record.begin_epoch();
-    return give_notice(links, before, record, stop);
+    TRY(give_notice(links, before, record, stop));
+    return fault_point("members.before_add");
   };
   const ShardRecord added = TRY(links.records.update(add, stop));
   announce_members(links, before, added, stop);
+  await_confirmation(links, stop);
   return {};
 }
 
@@ -114,9 +144,7 @@ Result<> remove_from_shard(Standing& standing, Links& links, Service& service, c
   if (!leader) return remove();
   TRY(leader->sync_keeper().without(name, remove, stop));
   // Until the record is confirmed, a restart of the whole shard would wait for the node that has left.
-  const Instant deadline = now() + kLongestConfirmation;
-  while (links.records.known()->departed > 0 && now() < deadline && sleep_for(kConfirmationPoll, stop))
-    continue;
+  await_confirmation(links, stop);
   return {};
 }
 

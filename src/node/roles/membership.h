@@ -7,7 +7,8 @@
 
 namespace tideline {
 
-[[nodiscard]] Result<> add_to_shard(Links& links, Service& service, const Member& member, bool barred);
+[[nodiscard]] Result<> add_to_shard(Standing& standing, Links& links, Service& service, const Member& member,
+                                    bool barred, const std::string& replaced);
 [[nodiscard]] Result<> remove_from_shard(Standing& standing, Links& links, Service& service,
                                          const std::string& name, bool accept_one_copy);
 // Before `name` is removed or barred. See shard/whole_copies.h.

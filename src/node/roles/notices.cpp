@@ -23,6 +23,7 @@ struct Quorum {
   std::vector<Member> members;
   std::size_t size = kNoticeWitnesses;
   Names lost;
+  bool repository_will_do = true;
 };
 
 Quorum two_of_both(const ShardRecord& record, const ShardRecord& next) {
@@ -43,7 +44,7 @@ class Notice {
   Names give(Duration patience, const std::stop_token& stop) {
     if (links_.notice.store(notice_)) witnesses_.insert(links_.config.name);
     if (ask_members(std::min(links_.config.failover_timeout / 4, kLongestPromptAnswer), stop)) return {};
-    if (links_.repo.repository()) {
+    if (links_.repo.repository() && quorum_.repository_will_do) {
       // A member may return while the repository hangs.
       const SilenceLimit limit(*links_.repo.repository(), stop);
       const EitherStop enough(limit.token());
@@ -61,9 +62,9 @@ class Notice {
     return silent;
   }
 
- private:
   [[nodiscard]] bool has_witnesses() const { return in_repository_ || witnesses_.size() >= quorum_.size; }
 
+ private:
   // Whether there are enough witnesses then.
   bool ask_members(Duration patience, const std::stop_token& stop) {
     const auto enough = [&](const Canvass& answers) {
@@ -133,6 +134,31 @@ void announce_members(Links& links, const ShardRecord& before, const ShardRecord
   if (!silent.empty())
     report_warning("notice.unstored", "neither {} nor a repository has heard of the change of members",
                    fmt::join(silent, " nor "));
+}
+
+Result<> tell_old_witness(Standing& standing, Links& links, const ShardRecord& record, Duration patience,
+                          const std::stop_token& stop) {
+  // Any other election may go on without the repository, so that word there would prove nothing.
+  const bool saves_alone = record.saves_alone();
+  // Without an archive, nothing keeps an older copy of such a node from leading anyway.
+  if (saves_alone && !(links.repo.repository() && standing.report().knows_archive)) return {};
+  if (!saves_alone && has_given_up_witnesses(record)) return {};
+  Quorum old{.members = record.members, .size = 2, .repository_will_do = saves_alone};
+  std::erase_if(old.members, [&](const Member& member) { return record.is_newcomer(member.name); });
+  Notice notice(links, notice_of_epoch(record), std::move(old));
+  const Names silent = notice.give(patience, stop);
+  if (notice.has_witnesses()) return {};
+  if (saves_alone) {
+    return fail(
+        ErrorCode::kUnavailable,
+        "the repository must witness that {} gains a member, and cannot store that. Bring it back; if "
+        "it is lost for good, run `tideline backup init` for a new one",
+        record.primary);
+  }
+  return fail(ErrorCode::kUnavailable,
+              "a standby must witness that the shard gains a member, and none answers. Start {}; if one is "
+              "lost for good, swap it for the new node with `tideline node replace`",
+              fmt::join(silent, " or "));
 }
 
 void spread_notice(Links& links, const std::vector<Member>& others, std::uint64_t notice, Duration patience) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/parts/links.h"
+#include "node/parts/standing.h"
 
 namespace tideline {
 
@@ -22,6 +23,11 @@ namespace tideline {
 // effect, if they answer. A shard of one or two members always tells another, or else the repository.
 void announce_members(Links& links, const ShardRecord& before, const ShardRecord& stored,
                       const std::stop_token& stop);
+
+// Has an old witness store the epoch of `record`, as this node does: a member that is no newcomer, or else
+// the repository of a node that saves alone. Every election on an earlier record hears one of the two.
+[[nodiscard]] Result<> tell_old_witness(Standing& standing, Links& links, const ShardRecord& record,
+                                        Duration patience, const std::stop_token& stop);
 
 // Has this node store a notice, and those of `others` that answer within `patience`.
 void spread_notice(Links& links, const std::vector<Member>& others, std::uint64_t notice, Duration patience);

@@ -52,7 +52,7 @@ Result<> require_no_stray_copy(Links& links, const ShardRecord& record) {
 }
 
 bool saves_alone(const ShardRecord& record, const std::string& name) {
-  return record.primary == name && (record.members.size() == 1 || record.growing);
+  return record.primary == name && record.saves_alone();
 }
 
 // Only the machine that it crashed on knows how far a single node had saved.

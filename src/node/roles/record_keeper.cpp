@@ -10,6 +10,7 @@ namespace tideline {
 namespace {
 
 constexpr Duration kRetryGap = 500ms;
+constexpr Duration kWaitForWitness = 1s;  // The sync set cannot change meanwhile.
 constexpr Duration kNoteGap = 10s;
 
 }  // namespace
@@ -43,6 +44,7 @@ ShardRecord RecordKeeper::as_confirmed(ShardRecord record) const {
   record.confirmed = true;
   record.forget_departed();
   record.uses_notices = record.uses_notices || wants_notices(links_.config);
+  record.newcomers.clear();
   for (const Member& member : record.members) {
     if (member.name == record.primary) continue;
     const std::optional<Incarnation> process = links_.peers->last_seen(member);
@@ -59,11 +61,14 @@ void RecordKeeper::confirm(const std::stop_token& stop) {
 
 Result<> RecordKeeper::store_confirmation(const std::stop_token& stop) {
   // A process that began after the check might have forgotten what a rival did meanwhile.
-  const ShardRecord next = as_confirmed(TRY(links_.records.refresh(stop)));
+  const ShardRecord present = TRY(links_.records.refresh(stop));
+  const ShardRecord next = as_confirmed(present);
   if (const ShardRecord before = proven();
       next.claimed != before.claimed || next.sync_seats() != before.sync_seats())
     return fail(ErrorCode::kConflict, "the roles have changed");
   TRY(check({}, stop));
+  // From the swap on, a newcomer may help a rival, so this node's checks must count it by then.
+  if (!present.newcomers.empty()) TRY(tell_old_witness(standing_, links_, present, kWaitForWitness, stop));
   set_proven(next);
   TRY(links_.records.swap(next, stop));
   return {};

@@ -8,8 +8,8 @@
 namespace tideline {
 
 // A primary's part in the rule of shard/rivals.h. It leaves in etcd what a later election goes by: that the
-// record is confirmed, the members' processes, and those of etcd. It also raises the feature level.
-// Thread-safe, but for confirm().
+// record is confirmed, the members' processes, and those of etcd. It lets newcomers in, once an old witness
+// knows of them. It also raises the feature level. Thread-safe, but for confirm().
 class RecordKeeper {
  public:
   // A rival was ruled out after `proven` was stored.

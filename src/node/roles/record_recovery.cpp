@@ -107,7 +107,10 @@ void leave_out(ShardRecord& record, const Names& names) {
   std::erase_if(record.members,
                 [&](const Member& member) { return std::ranges::count(names, member.name) > 0; });
   std::erase_if(record.barred, [&](const std::string& name) { return record.member(name) == nullptr; });
-  if (record.members.size() < record.barred.size() + 2) record.barred.clear();  // Or nobody could lead.
+  std::erase_if(record.newcomers, [&](const std::string& name) { return record.member(name) == nullptr; });
+  // Or nobody could lead.
+  if (record.members.size() < record.barred.size() + 2) record.barred.clear();
+  if (record.members.size() < record.newcomers.size() + 2 && !record.growing) record.newcomers.clear();
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ bool has_no_other_witness(const Config& config, const ShardRecord& record, Repor
                           const RanOn& ran_on) {
   const bool stop_is_witnessed =
       record.stopped_at && (!config.etcd_peers.contains(config.name) || ran_on.members.contains(config.name));
-  return record.members.size() == 1 && record.timeline != Timeline() && !record.cut_is_pending() &&
+  return record.saves_alone() && record.timeline != Timeline() && !record.cut_is_pending() &&
          !stop_is_witnessed && std::ranges::any_of(reports, &NodeReport::knows_archive);
 }
 

@@ -23,9 +23,6 @@ bool contains(const Names& names, const std::string& name) {
 
 bool is_absent(const Seat& seat) { return seat.incarnation == kAbsent; }
 
-// Any other primary with an empty set lets no client in.
-bool serves_alone(const ShardRecord& record) { return record.members.size() == 1 || record.growing; }
-
 }  // namespace
 
 SyncKeeper::SyncKeeper(Storage& storage, Standing& standing, Links& links, LogSender& sender,
@@ -54,7 +51,7 @@ void SyncKeeper::run(const std::stop_token& stop) {
 
 bool SyncKeeper::step(const std::stop_token& stop) {
   const ShardRecord known = *links_.records.known();
-  if ((lacks_mark_ && now() >= next_try_) || (saves_unmarked_ && serves_alone(known))) count();
+  if ((lacks_mark_ && now() >= next_try_) || (saves_unmarked_ && known.saves_alone())) count();
   sender_.rule_out(ineligible_streams(known, config_.name));
   const Seats wish = choose(known);
   if (set_.steady() && ((wish == set_.recorded() && known.sync_seats() == wish) || now() < next_try_)) {
@@ -196,7 +193,7 @@ void SyncKeeper::save_alone() {
 
 void SyncKeeper::go_without_mark(const Error& why) {
   saves_unmarked_ = true;  // Before the record is read, since filled() reads them the other way round.
-  if (!serves_alone(*links_.records.known())) return sender_.count_only_self([](Lsn) {});
+  if (!links_.records.known()->saves_alone()) return sender_.count_only_self([](Lsn) {});
   sender_.count({});
   lacks_mark_ = true;
   saves_unmarked_ = false;
@@ -226,7 +223,7 @@ bool SyncKeeper::settle(const ShardRecord& record, const std::stop_token& stop) 
 
 bool SyncKeeper::filled() {
   const std::scoped_lock lock(mutex_);
-  return !recorded_.empty() || (serves_alone(*links_.records.known()) && !saves_unmarked_);
+  return !recorded_.empty() || (links_.records.known()->saves_alone() && !saves_unmarked_);
 }
 
 std::string SyncKeeper::doubt() {

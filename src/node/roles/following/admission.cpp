@@ -134,7 +134,7 @@ void Admission::await_unrivalled_primary(const std::stop_token& stop) {
 }
 
 bool Admission::is_needed_in_sync_set(const ShardRecord& record) const {
-  if (record.growing) return true;
+  if (record.growing || record.is_newcomer(node_.config.name)) return true;
   if (record.timeline != node_.turn.timeline || !may_be_sync(record, record.primary, node_.config.name))
     return false;
   return std::ranges::any_of(record.sync_set, [&](const std::string& seated) {
@@ -146,8 +146,11 @@ bool Admission::is_needed_in_sync_set(const ShardRecord& record) const {
 // must hear before this that the node could serve, since it seats a far one only then.
 bool Admission::await_sync_set(const std::stop_token& stop) {
   for (Backoff pause(5ms, kDamageCheckGap); is_needed_in_sync_set(*node_.links.records.known());) {
-    node_.standing.set_reason(link_.following() + ", which has yet to record a synchronous standby in etcd",
-                              false);
+    const char* const lack =
+        node_.links.records.known()->is_newcomer(node_.config.name)
+            ? ", which waits for an older standby, or a single node's repository, to witness this new member"
+            : ", which has yet to record a synchronous standby in etcd";
+    node_.standing.set_reason(link_.following() + lack, false);
     if (node_.service.instance()->failure() || !sleep_for(pause.next(), stop)) return false;
     (void)node_.links.records.refresh(stop);
   }
