@@ -65,6 +65,7 @@ Bytes bytes_in(const Json& entry, const char* field) {
 // follows how slow it has lately been.
 constexpr Duration kLeastPatience = 300ms;
 constexpr Duration kPatienceForMetrics = 2s;
+constexpr std::string_view kStartTimeMetric = "process_start_time_seconds ";
 // A login costs etcd much more than a request, so one slow answer must not bring on another.
 constexpr int kTimeoutsForAToken = 3;
 
@@ -245,6 +246,13 @@ class Gateway final : public EtcdGateway {
         found.insert(
             fmt::format("its member at {} is a learner, and has no vote", options_.endpoints[endpoint]));
       }
+      // A late answer proves nothing.
+      if (const auto metrics = status ? read_metrics(endpoint, stop) : fail(status.error());
+          metrics && sample_of(*metrics, kStartTimeMetric).empty()) {
+        found.insert(
+            fmt::format("its member at {} does not serve /metrics there, so a failover needs the repository",
+                        options_.endpoints[endpoint]));
+      }
       for (const Json& error : status ? status->value("errors", Json::array()) : Json::array()) {
         if (error.is_string()) found.insert(fmt::format("it reports {:?}", error.get<std::string>()));
       }
@@ -267,11 +275,10 @@ class Gateway final : public EtcdGateway {
     std::set<std::string> running;
     std::map<std::string, std::string> by_member;
     for (std::size_t endpoint = 0; endpoint < options_.endpoints.size(); ++endpoint) {
-      const std::string metrics =
-          send("/metrics", "", "", {endpoint, kPatienceForMetrics, stop}).value_or("");
+      const std::string metrics = read_metrics(endpoint, stop).value_or("");
       const std::string_view label = sample_of(metrics, "etcd_server_id{server_id=\"");
       const std::string_view id = label.substr(0, label.find('"'));
-      const std::string_view started = sample_of(metrics, "process_start_time_seconds ");
+      const std::string_view started = sample_of(metrics, kStartTimeMetric);
       if (id.empty() || started.empty() || sample_of(metrics, "etcd_server_is_learner ") == "1") continue;
       const std::string process = fmt::format("{} since {}", id, started);
       running.insert(process);
@@ -387,6 +394,10 @@ class Gateway final : public EtcdGateway {
                     const Attempt& attempt) {
     const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
     return parse_answer(TRY(send("/v3/" + method, token, body, attempt)));
+  }
+
+  Result<std::string> read_metrics(std::size_t endpoint, const std::stop_token& stop) {
+    return send("/metrics", "", "", {endpoint, kPatienceForMetrics, stop});
   }
 
   Result<std::string> send(const std::string& path, const std::string& token, const std::string& body,

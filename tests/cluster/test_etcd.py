@@ -12,6 +12,7 @@ import tomllib
 
 import harness
 import pytest
+from etcd_gateway import etcd_gateway
 from harness import Payments, eventually, tideline
 from real_shard import Machines
 
@@ -241,6 +242,13 @@ def test_a_learner_among_the_endpoints_blocks_no_failover(shard):
         shard.kill("n1")
         shard.primary(other_than="n1")
         learner.shutdown()
+
+
+def test_status_says_that_etcd_serves_no_metrics(lone_node):
+    with etcd_gateway(lone_node) as gateway:
+        lone_node.run("cluster", "stop", "n1")
+        lone_node.run("cluster", "start", "n1", "--set", f"etcd_endpoints={gateway}", "--set", "etcd_peers=")
+        eventually("a problem", lambda: "does not serve /metrics" in str(lone_node.status()["problems"]))
 
 
 def test_status_shows_a_shard_with_another_etcd(new_shard, lone_node):

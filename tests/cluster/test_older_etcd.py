@@ -641,22 +641,39 @@ def test_a_single_node_on_older_files_waits_for_the_repository(lone_node, run_di
     assert not leader_or_reason(lone_node, "n1", "waiting for the repository")
 
 
-@pytest.mark.parametrize("since", ["a clean stop", "a crash"])
-def test_a_single_node_needs_the_repository_only_if_its_disk_may_have_been_put_back(lone_node, since):
+@pytest.mark.parametrize("since", ["a clean stop", "a crash", "a reboot"])
+def test_a_single_node_needs_the_repository_only_if_its_disk_may_have_been_put_back(
+    lone_node, run_dir, since
+):
     lone_node.sql(f"{Payments.TABLE}; INSERT INTO payments VALUES (1, 5)")
     lone_node.await_archive()
     eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
-    if since == "a crash":
+    if since != "a clean stop":
         lone_node.kill("n1")
         lone_node.await_state("n1", "down")
     lone_node.run("cluster", "stop", "n1")
+    if since == "a reboot":
+        shutil.rmtree(run_dir)
     (lone_node.dir / "repo").rename(lone_node.dir / "unmounted")
     lone_node.run("cluster", "start", "n1")
-    if since == "a crash":
+    if since == "a reboot":
         assert not leader_or_reason(lone_node, "n1", "waiting for the repository")
         lone_node.run("failover", "--accept-data-loss", "--without-repository")
     lone_node.primary()
     assert lone_node.sql(PAID) == [(1, 5)]
+
+
+def test_a_single_node_restarts_beside_a_damaged_pulse(lone_node):
+    lone_node.sql(Payments.TABLE)
+    lone_node.await_archive()
+    eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
+    eventually("a pulse", lambda: list(lone_node.dir.glob("repo/pulses/*")))
+    lone_node.kill("n1")
+    lone_node.run("cluster", "stop", "n1")
+    for pulse in lone_node.dir.glob("repo/pulses/*"):
+        pulse.write_bytes(b"damaged")
+    lone_node.run("cluster", "start", "n1")
+    lone_node.primary()
 
 
 def test_its_own_etcd_witnesses_a_single_nodes_clean_stop_if_it_runs_on(folder, machines):

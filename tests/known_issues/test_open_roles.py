@@ -113,23 +113,6 @@ def test_three_of_five_machines_restart_while_two_spare_ones_are_off(machines):
         assert machines.status()["primary"]
 
 
-@known_issue("after a crash, a single node waits for its repository")
-def test_a_single_node_crashes_while_its_repository_is_away(lone_node):
-    lone_node.sql(Payments.TABLE)
-    lone_node.await_archive()
-    eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
-    (lone_node.dir / "repo").rename(lone_node.dir / "unmounted")
-    lone_node.kill("n1")
-    lone_node.await_state("n1", "down")
-    lone_node.run("cluster", "stop", "n1")
-    start(lone_node, "n1")
-    eventually(
-        "a decision", lambda: lone_node.status()["primary"] or "for the repository" in lone_node.reason("n1")
-    )
-    with shows_the_bug():
-        assert lone_node.status()["primary"]
-
-
 @known_issue("after a rollback the other nodes resync, which reads all their pages, in place of a rewind")
 def test_nodes_rewind_after_a_rollback(shard):
     shard.sql(Payments.TABLE)

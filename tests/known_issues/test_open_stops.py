@@ -43,20 +43,3 @@ def test_two_nodes_change_the_sync_set_without_the_repository(folder, machines):
     seated = is_seated()
     with shows_the_bug():
         assert seated
-
-
-@known_issue("a single node that has crashed waits if its last pulse is damaged")
-def test_a_single_node_restarts_beside_a_damaged_pulse(lone_node):
-    lone_node.sql(Payments.TABLE)
-    lone_node.await_archive()
-    eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
-    eventually("a pulse", lambda: list(lone_node.dir.glob("repo/pulses/*")))
-    lone_node.kill("n1")
-    lone_node.run("cluster", "stop", "n1")
-    for pulse in lone_node.dir.glob("repo/pulses/*"):
-        pulse.write_bytes(b"damaged")
-    lone_node.run("cluster", "start", "n1")
-    eventually("a decision", lambda: lone_node.status()["primary"] or "is damaged" in lone_node.reason("n1"))
-    primary = lone_node.status()["primary"]
-    with shows_the_bug():
-        assert primary

@@ -225,6 +225,30 @@ TEST(Roles, ASingleNodeGainsAMemberOnlyWithItsRepository) {
   });
 }
 
+TEST(Roles, ASingleNodeNeedsNoRepositoryAfterACrashUnlessItsMachineOrEtcdHasRestarted) {
+  play_script({.zones = {""}}, [](Script& script) {
+    Host& only = script.node("n1");
+    script.sql(kCreate);
+    script.await_archive();
+    pass(1s);
+    script.set_repository_away(true);
+    script.sql(kPay);
+    only.kill(1s);
+    require_the_payment(script);
+
+    script.sql("CREATE TABLE refunds (id int)");
+    only.kill(1s);
+    if (dice().one_in(2)) {
+      only.cut_power(1s);
+    } else {
+      ++script.shard.etcd.restarts;
+    }
+    script.keep("it waits", [&] { return !only.is(NodeState::kPrimary); });
+    script.set_repository_away(false);
+    require_the_payment(script);
+  });
+}
+
 TEST(Roles, TheSyncSetSpansTwoZonesAgainAfterARestart) {
   play_script({.zones = {"a", "a", "b", "b", "c"}}, [](Script& script) {
     script.sql(kCreate);

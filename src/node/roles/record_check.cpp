@@ -17,13 +17,23 @@ RanOn ask_etcd(Links& links, const ShardRecord& record, const std::stop_token& s
   return links.records.continuity().ran_on([&] { return reread_claim(links, record.claimed, stop); }, stop);
 }
 
-// Nothing tells an older copy of a single node's disk from the newest, but the archive.
+// Every start as primary opens a timeline. So if etcd has forgotten nothing, the machine's memory of the
+// recorded one has the end of all that was saved.
+bool memory_vouches(Links& links, const ShardRecord& record, const NodeReport& own,
+                    const std::stop_token& stop) {
+  const Result<LogTip> saved = SavedMark::read_from_memory(record, links.config);
+  return saved && saved->timeline == record.timeline && saved->end != Lsn() &&
+         tip_of(record, own) >= *saved && ask_etcd(links, record, stop).all;
+}
+
+// After a reboot, nothing tells an older copy of a single node's disk from the newest, but the archive.
 Result<> require_archive(Links& links, const ShardRecord& record, const NodeReport& own,
                          const std::optional<Glance>& seen, const std::stop_token& stop) {
   const bool stop_is_witnessed =
       record.stopped_at && (!links.config.etcd_peers.contains(own.name) ||
                             ask_etcd(links, record, stop).members.contains(own.name));
   if (!links.repo.repository() || !own.knows_archive || stop_is_witnessed) return {};
+  if (memory_vouches(links, record, own, stop)) return {};
   if (seen && seen->unsure) {
     return fail(ErrorCode::kUnavailable,
                 "this folder may be an older copy: in the repository, {}. To go on from all that both hold, "

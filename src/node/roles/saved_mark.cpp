@@ -73,10 +73,14 @@ Result<Path> SavedMark::assurance_file(const ShardRecord& record, const Config& 
   return TRY(with_advice(mark_folder())) / fmt::format("newest-{}-{:016x}", config.name, record.timeline.id);
 }
 
-Result<LogTip> SavedMark::read(const ShardRecord& record, const Config& config) {
+Result<LogTip> SavedMark::read_from_memory(const ShardRecord& record, const Config& config) {
   const std::shared_ptr<RunFile> opened = TRY(open_words(record, config));
   const RunFile& words = *opened;
-  const LogTip in_memory{{words[kTimelineNumber], words[kTimelineId]}, Lsn(words[kPosition])};
+  return LogTip{{words[kTimelineNumber], words[kTimelineId]}, Lsn(words[kPosition])};
+}
+
+Result<LogTip> SavedMark::read(const ShardRecord& record, const Config& config) {
+  const LogTip in_memory = TRY(read_from_memory(record, config));
   const LogTip stored = TRY(read_stored(record, config));
   return in_memory.end == Lsn() ? stored : std::max(in_memory, stored);
 }

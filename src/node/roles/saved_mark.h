@@ -18,6 +18,8 @@ class SavedMark {
  public:
   // Zero if this machine knows of nothing that was saved alone.
   static Result<LogTip> read(const ShardRecord& record, const Config& config);
+  // The same, but zero after a reboot. No older disk can bring this one back.
+  static Result<LogTip> read_from_memory(const ShardRecord& record, const Config& config);
   static Result<SavedMark> begin(const ShardRecord& record, const Config& config, Timeline timeline);
   static void remove(const ShardRecord& record, const Config& config);
   static void remove_from_memory(const ShardRecord& record, const Config& config);
