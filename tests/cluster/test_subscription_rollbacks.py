@@ -5,6 +5,7 @@ import os
 import shutil
 from pathlib import Path
 
+import psycopg
 import pytest
 from harness import STEADY, Payments, eventually, running_release
 from unarchived_writes import crash
@@ -165,6 +166,28 @@ def test_so_it_does_if_the_slot_was_created_through_a_standby_that_lags(lone_nod
     roll_back_and_replace_slot(publisher)
     lone_node.sql(f"ALTER SUBSCRIPTION s CONNECTION '{publisher.conninfo()}'")
     assert "is not the one that was followed" in (error_once_enabled(lone_node) or "")
+
+
+def test_a_standby_that_never_shows_the_new_slot_is_refused_and_no_slot_is_left(lone_node, new_shard):
+    publisher = new_shard("publisher").up(settings=[STEADY])
+    publisher.sql(f"{Payments.TABLE}; CREATE PUBLICATION feed FOR ALL TABLES")
+    lone_node.sql(Payments.TABLE)
+    publisher.await_replay()
+    restart(publisher, "n3", env={"TIDELINE_FAULTS": "replay.batch=sleep:600000@20"})
+    publisher.await_state("n3", "standby")
+    create = f"CREATE SUBSCRIPTION s CONNECTION '{publisher.conninfo('n3')}' PUBLICATION feed"
+
+    def refusal():
+        """Each try takes n3 a few batches nearer to its stop."""
+        try:
+            lone_node.sql(f"{create} WITH (enabled = false)")
+        except psycopg.errors.ObjectNotInPrerequisiteState as error:
+            return str(error)
+        return lone_node.sql("DROP SUBSCRIPTION s")
+
+    assert "too far behind" in eventually("it is refused", refusal)
+    assert not publisher.sql("SELECT 1 FROM pg_replication_slots")
+    publisher.kill("n3")
 
 
 def pause_past_a_restore_point(subscriber, publisher):

@@ -46,7 +46,7 @@ void await_new_slot(PublisherLink& link, const std::string& slot, Lsn start) {
   for (const Instant deadline = now() + kPatienceWithStandby; link.query(shows).empty(); sleep_for(10ms)) {
     if (now() < deadline) continue;
     drop_slot_over(link, slot);
-    throw sql::SqlError(sql::sqlstate::kCannotConnectNow,
+    throw sql::SqlError(sql::sqlstate::kNotInPrerequisiteState,
                         "the publisher's node is too far behind to show the new slot \"{}\"", slot)
         .with_hint("Try again once it has caught up, or connect to the primary.");
   }
