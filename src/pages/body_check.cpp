@@ -1,46 +1,102 @@
 #include "pages/body_check.h"
 
+#include "runtime/sanitizers.h"
+
 namespace tideline {
 namespace {
 
 constexpr std::uint32_t kLayoutWithCheck = 0x4B434843;  // Only in memory.
 constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
 
+constexpr std::uint64_t kPlaceFactor = 0x9E3779B97F4A7C15;
+
 // The check is a sum of hashes, each of one word and its place. So a change costs only the words that it
-// touches.
-std::uint32_t sum_of_words(const char* page, std::size_t begin, std::size_t end) {
-  std::uint32_t sum = 0;
-  for (std::size_t at = begin / kWordBytes * kWordBytes; at < end; at += kWordBytes) {
-    std::uint64_t hash = load<std::uint64_t>(page + sizeof(PageHeader) + at) + at * 0x9E3779B97F4A7C15;
-    hash = (hash ^ hash >> 30) * 0xBF58476D1CE4E5B9;
-    sum += static_cast<std::uint32_t>((hash ^ hash >> 27) * 0x94D049BB133111EB >> 32);
-  }
-  return sum;
+// touches. `Words` is one word, or a vector of them.
+template <class Words>
+[[gnu::always_inline]] inline void add_hashes(Words& sums, const char* words, const Words& scaled_places) {
+  Words hash;
+  std::memcpy(&hash, words, sizeof hash);
+  hash += scaled_places;
+  hash = (hash ^ hash >> 30) * 0xBF58476D1CE4E5B9;
+  sums += (hash ^ hash >> 27) * 0x94D049BB133111EB >> 32;
 }
+
+std::uint32_t sum_of_words(const char* page, std::size_t begin, std::size_t end) {
+  std::uint64_t sum = 0;
+  for (std::size_t at = begin / kWordBytes * kWordBytes; at < end; at += kWordBytes)
+    add_hashes<std::uint64_t>(sum, page + sizeof(PageHeader) + at, at * kPlaceFactor);
+  return static_cast<std::uint32_t>(sum);
+}
+
+#ifdef __x86_64__
+// Narrower vectors cannot multiply whole words.
+[[gnu::target("avx512dq")]] std::uint32_t sum_of_body_by_vectors(const char* page) {
+  using Words = std::uint64_t __attribute__((vector_size(64)));
+  constexpr std::size_t kWholeBytes = kPageBodyBytes / sizeof(Words) * sizeof(Words);
+  Words places = Words{0, 1, 2, 3, 4, 5, 6, 7} * (kWordBytes * kPlaceFactor);
+  Words sums{};
+  for (std::size_t at = 0; at < kWholeBytes; at += sizeof(Words), places += sizeof(Words) * kPlaceFactor)
+    add_hashes(sums, page + sizeof(PageHeader) + at, places);
+  std::uint64_t sum = sum_of_words(page, kWholeBytes, kPageBodyBytes);
+  for (std::size_t lane = 0; lane < sizeof(Words) / kWordBytes; ++lane) sum += sums[lane];
+  return static_cast<std::uint32_t>(sum);
+}
+#endif
 
 bool keeps_check(const char* page) {
   return load<std::uint32_t>(page + offsetof(PageHeader, layout)) == kLayoutWithCheck;
 }
-char* place_of_check(char* page) { return page + offsetof(PageHeader, header_crc); }
+
+void keep_check(char* page, std::uint32_t check) {
+  store(page + offsetof(PageHeader, layout), kLayoutWithCheck);
+  store(page + offsetof(PageHeader, header_crc), check);
+}
+
+// Requires has_body_check().
+std::uint32_t stated_check(const Edit& edit) {
+  const auto part = [&](std::size_t index) -> std::uint32_t {
+    return load<std::uint16_t>(edit.runs.data() + index * kBodyCheckBytes / 2);
+  };
+  return part(0) | part(1) << kCheckBitsInRun;
+}
 
 }  // namespace
 
-std::uint32_t compute_body_check(const char* page) { return sum_of_words(page, 0, kPageBodyBytes); }
+std::uint32_t compute_body_check(const char* page) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx512dq")) return sum_of_body_by_vectors(page);
+#endif
+  return sum_of_words(page, 0, kPageBodyBytes);
+}
+
+std::uint32_t body_check_of(const char* page) {
+  if (!keeps_check(page)) return compute_body_check(page);
+  const auto kept = load<std::uint32_t>(page + offsetof(PageHeader, header_crc));
+  // A stale check shows only after a torn write, so the tests of this build look for one at every use.
+  if constexpr (TIDELINE_ASAN) CHECK((kept ^ compute_body_check(page)) % (1U << 2 * kCheckBitsInRun) == 0);
+  return kept;
+}
 
 std::uint32_t kept_body_check(char* page) {
-  if (!keeps_check(page)) {
-    store(page + offsetof(PageHeader, layout), kLayoutWithCheck);
-    store(place_of_check(page), compute_body_check(page));
-  }
-  return load<std::uint32_t>(place_of_check(page));
+  const std::uint32_t check = body_check_of(page);
+  keep_check(page, check);
+  return check;
 }
 
 void patch_checked_body(char* page, std::size_t offset, ByteView bytes) {
   if (!keeps_check(page)) return patch_body(page, offset, bytes);
   const std::size_t end = offset + bytes.size();
-  const std::uint32_t others = kept_body_check(page) - sum_of_words(page, offset, end);
+  const std::uint32_t others = body_check_of(page) - sum_of_words(page, offset, end);
   patch_body(page, offset, bytes);
-  store(place_of_check(page), others + sum_of_words(page, offset, end));
+  keep_check(page, others + sum_of_words(page, offset, end));
+}
+
+void forget_body_check(char* page) {
+  if (keeps_check(page)) break_seal(page);
+}
+
+void adopt_body_check(char* page, const Edit& edit) {
+  if (has_body_check(edit)) keep_check(page, stated_check(edit));
 }
 
 bool has_body_check(const Edit& edit) {

@@ -12,10 +12,18 @@ namespace tideline {
 inline constexpr std::size_t kBodyCheckBytes = 6;
 inline constexpr unsigned kCheckBitsInRun = 12;
 
+// Only the low 2 * kCheckBitsInRun bits of a check count.
 [[nodiscard]] std::uint32_t compute_body_check(const char* page);
-// For a page that is being changed, whose header then keeps it in place of its seal.
+// The header of a changed page keeps the check in place of its seal, so that the body is seldom hashed whole.
+// Whatever changes such a body must call patch_checked_body() or forget_body_check(), or the next edit would
+// carry a stale check, and could not mend a torn page on any node.
+[[nodiscard]] std::uint32_t body_check_of(const char* page);
+// The same, and has the header keep it from now on.
 [[nodiscard]] std::uint32_t kept_body_check(char* page);
 void patch_checked_body(char* page, std::size_t offset, ByteView bytes);
+void forget_body_check(char* page);
+// For a page that was whole, and to which the edit was just applied.
+void adopt_body_check(char* page, const Edit& edit);
 
 template <class Out>
 void put_body_check(Out& out, std::uint32_t check) {

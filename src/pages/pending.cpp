@@ -113,7 +113,7 @@ bool PendingEdits::shelve(const PagePin& pin, std::size_t had) {
   Bytes& runs = task_local<ShelvedRuns>().bytes;
   runs.clear();
   Encoder out(runs);
-  put_body_check(out, compute_body_check(frame.page));
+  put_body_check(out, body_check_of(frame.page));
   frame.changed.encode_runs(latch.body(), runs);
   {
     Slot slot(*this, pin.id());
