@@ -37,6 +37,17 @@ void Link::cancel_if_matches(std::uint32_t session_id, std::uint32_t secret) {
   if (session_ != nullptr && session_->id() == session_id && secret == cancel_secret_) session_->cancel();
 }
 
+std::optional<std::uint32_t> Link::session_id() {
+  const std::scoped_lock lock(mutex_);
+  return session_ != nullptr ? std::optional(session_->id()) : std::nullopt;
+}
+
+bool Link::stays_hung_up() {
+  const Activity activity = activity_;
+  if (activity == Activity::kAtRest || activity == Activity::kReading) return false;
+  return stream_->hung_up() && std::exchange(was_hung_up_, true);
+}
+
 void Link::close_when_at_rest() {
   Closing open = Closing::kNo;
   closing_.compare_exchange_strong(open, Closing::kWhenAtRest);

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <optional>
 
 #include "pgwire/inbox.h"
 #include "pgwire/replies.h"
@@ -47,6 +48,10 @@ class Link {
   // Rolls back what is open, but lets answers that are owed go out.
   void close_after_answers();
   void cut_off();
+  [[nodiscard]] std::optional<std::uint32_t> session_id();
+  // Whether the client had hung up at the last call already. For one thread, and false while the connection's
+  // own is reading, since that notices by itself.
+  [[nodiscard]] bool stays_hung_up();
 
  private:
   const std::unique_ptr<Stream> stream_;
@@ -55,6 +60,7 @@ class Link {
   const std::uint32_t cancel_secret_;
   std::atomic<Activity> activity_ = Activity::kAtRest;
   std::atomic<Closing> closing_ = Closing::kNo;
+  bool was_hung_up_ = false;
   Mutex mutex_;
   sql::Session* session_ = nullptr;  // Guarded by mutex_.
 };

@@ -1,7 +1,6 @@
 #include "pgwire/login.h"
 
 #include "base/scram.h"
-#include "runtime/task.h"
 
 namespace tideline::pgwire {
 namespace {
@@ -31,21 +30,35 @@ Outcome<T> in_login(Result<T> result) {
   }
 }
 
-Outcome<> start_tls(Link& link, const TlsContext& tls, Instant deadline) {
+// The wait is the node's doing, so it does not count against the client's time.
+Outcome<> await_turn(Link& link, HandshakeQueue& queue, Instant& deadline) {
+  const Instant began = now();
+  queue.await_turn();
+  if (deadline != kNever) deadline += now() - began;
+  // Otherwise clients that give up and try again could keep the queue full of handshakes for nobody.
+  if (!link.stream().hung_up()) return {};
+  link.stream().shutdown();
+  return fatal(sql::sqlstate::kCannotConnectNow, "the client has hung up");
+}
+
+Outcome<> start_tls(Link& link, const TlsContext& tls, HandshakeQueue& queue, Instant& deadline) {
   // Bytes that came before the handshake would pass for encrypted ones.
   if (!link.inbox().empty()) return fatal(kProtocolViolation, "received unencrypted data after SSL request");
   TRY(in_login(link.stream().write("S", deadline)));
-  step_aside();  // A handshake takes as long as dozens of payments, and after a failover thousands come at
-                 // once.
-  auto started = link.stream().start_tls_server(tls, deadline);
+  auto started = link.stream().await_input(deadline);
+  if (started) {
+    TRY(await_turn(link, queue, deadline));
+    started = link.stream().start_tls_server(tls, deadline);
+  }
   if (!started) link.stream().shutdown();
   return in_login(std::move(started));
 }
 
 // False if the client did not open with a handshake.
-Outcome<bool> start_direct_tls(Link& link, const TlsContext& tls, Instant deadline) {
+Outcome<bool> start_direct_tls(Link& link, const TlsContext& tls, HandshakeQueue& queue, Instant& deadline) {
   const ByteView hello = TRY(in_login(link.inbox().take_handshake(deadline)));
   if (hello.empty()) return false;
+  TRY(await_turn(link, queue, deadline));
   auto started = link.stream().accept_direct_tls(tls, hello, deadline);
   if (!started) link.stream().shutdown();
   TRY(in_login(std::move(started)));
@@ -77,12 +90,12 @@ Outcome<ByteView> ask(Link& link, AuthenticationStep step, ByteView data, Instan
 
 }  // namespace
 
-Outcome<Opening> read_opening(Link& link, const TlsContext* tls, Instant deadline) {
+Outcome<Opening> read_opening(Link& link, const TlsContext* tls, HandshakeQueue& queue, Instant& deadline) {
   bool encrypted = false;
   // A repeated request falls through, and is refused as an unknown protocol.
   bool asked_for_tls = false;
   bool asked_for_gss = false;
-  if (tls != nullptr) encrypted = asked_for_tls = TRY(start_direct_tls(link, *tls, deadline));
+  if (tls != nullptr) encrypted = asked_for_tls = TRY(start_direct_tls(link, *tls, queue, deadline));
   while (true) {
     const ByteView packet = TRY(in_login(link.inbox().read_opening(deadline)));
     Fields in(packet);
@@ -95,7 +108,7 @@ Outcome<Opening> read_opening(Link& link, const TlsContext* tls, Instant deadlin
     const bool wants_tls = code == kTlsRequest && !std::exchange(asked_for_tls, true);
     const bool wants_gss = code == kGssRequest && !std::exchange(asked_for_gss, true);
     if (wants_tls && tls != nullptr) {
-      TRY(start_tls(link, *tls, deadline));
+      TRY(start_tls(link, *tls, queue, deadline));
       encrypted = true;
     } else if (wants_tls || wants_gss) {
       TRY(in_login(link.stream().write("N", deadline)));

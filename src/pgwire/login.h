@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "pgwire/handshake_queue.h"
 #include "pgwire/link.h"
 #include "pgwire/requests.h"
 #include "sql/engine.h"
@@ -20,7 +21,9 @@ struct CancelRequest {
 using Opening = std::variant<sql::Login, CancelRequest>;
 
 // Starts TLS if the client asks and `tls` is not null. Refuses a plaintext login off loopback.
-[[nodiscard]] Outcome<Opening> read_opening(Link& link, const TlsContext* tls, Instant deadline);
+// The deadline moves by the time spent in the queue.
+[[nodiscard]] Outcome<Opening> read_opening(Link& link, const TlsContext* tls, HandshakeQueue& queue,
+                                            Instant& deadline);
 
 // An unknown user goes through the same steps as a known one, and fails with the same error. On
 // success the last replies are buffered, not yet sent.

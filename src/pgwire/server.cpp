@@ -19,6 +19,9 @@ constexpr std::size_t kMaxLoggingIn = 1000;
 constexpr std::size_t kSuperuserSessions = 3;
 // When connections are short, one that has been logging in for this long gives way to a new one.
 constexpr Duration kSlowLogin = 1s;
+// A session whose client has hung up ends at the second look. So a short statement that a client sent just
+// before it closed still runs, as in PostgreSQL.
+constexpr Duration kHangUpGap = 500ms;
 // How long drain() waits, past its deadline, for the answers that are still owed.
 constexpr Duration kAnswerGrace = 500ms;
 // An interruption can fall just before the wait that it was meant for, so it is repeated.
@@ -39,7 +42,8 @@ class ClientServer final : public Server {
                      2 * (options_.max_connections + kMaxLoggingIn));
     }
     acceptor_ = start_task("client-accept", [this](const std::stop_token&) { accept_all(); });
-    watchman_ = start_task("client-watch", [this](const std::stop_token& stop) { cut_off_vanished(stop); });
+    watchman_ =
+        start_task("client-watch", [this](const std::stop_token& stop) { end_deserted_sessions(stop); });
   }
 
   ~ClientServer() override {
@@ -151,13 +155,25 @@ class ClientServer final : public Server {
     return true;
   }
 
-  // That frees the locks which their sessions hold.
-  void cut_off_vanished(const std::stop_token& stop) {
-    while (sleep_for(options_.silence_limit / 6, stop)) {
-      const std::scoped_lock lock(mutex_);
+  // A session that waits or computes does not read its socket. So it would keep its locks and its place long
+  // after its client has gone, and clients that give up and connect again would fill the node.
+  void end_deserted_sessions(const std::stop_token& stop) {
+    const Duration silence_gap = options_.silence_limit / 6;
+    for (Instant silence_due = now() + silence_gap; sleep_for(std::min(kHangUpGap, silence_gap), stop);) {
+      const bool looks_for_silence = now() >= silence_due;
+      if (looks_for_silence) silence_due = now() + silence_gap;
+      const std::scoped_lock transition(transition_mutex_);  // Keeps the engine.
+      std::vector<std::uint32_t> deserted;
+      std::unique_lock lock(mutex_);
       for (Link* link : engine_users_) {
-        if (link->stream().silence() >= options_.silence_limit) link->stream().shutdown();
+        const bool vanished = looks_for_silence && link->stream().silence() >= options_.silence_limit;
+        if (!vanished && !link->stays_hung_up()) continue;
+        link->stream().shutdown();
+        if (const auto id = link->session_id()) deserted.push_back(*id);
       }
+      sql::Engine* engine = engine_;
+      lock.unlock();
+      for (const std::uint32_t id : deserted) engine->kill_session(id);
     }
   }
 
@@ -182,8 +198,8 @@ class ClientServer final : public Server {
 
   Outcome<> converse(Visit& visit) {
     Link& link = visit.link;
-    const Instant deadline = now() + options_.login_timeout;
-    const Opening opening = TRY(read_opening(link, options_.tls.get(), deadline));
+    Instant deadline = now() + options_.login_timeout;
+    const Opening opening = TRY(read_opening(link, options_.tls.get(), handshakes_, deadline));
     if (const auto* request = std::get_if<CancelRequest>(&opening)) {
       const std::scoped_lock lock(mutex_);
       for (Link* other : engine_users_) other->cancel_if_matches(request->session_id, request->secret);
@@ -251,6 +267,7 @@ class ClientServer final : public Server {
   const ServerOptions options_;
   const std::unique_ptr<Listener> listener_;
   MemoryBudget budget_;
+  HandshakeQueue handshakes_;
   const std::size_t most_sessions_;  // But for those that are kept for superusers.
   const std::size_t most_links_;
 

@@ -184,12 +184,16 @@ class TcpStream final : public Stream {
   }
   // TCP_USER_TIMEOUT would also end a connection whose reader has paused.
   [[nodiscard]] Duration silence() const override {
-    tcp_info facts{};
-    socklen_t size = sizeof facts;
-    ::getsockopt(socket_.descriptor(), IPPROTO_TCP, TCP_INFO, &facts, &size);
+    const tcp_info facts = tcp_facts();
     const bool unanswered = facts.tcpi_retransmits > 0 || facts.tcpi_probes > 1;
     return std::chrono::milliseconds(unanswered ? facts.tcpi_last_ack_recv : 0);
   }
+  // POLLRDHUP would also report this end's own shutdown_reads().
+  [[nodiscard]] bool hung_up() const override {
+    const auto state = tcp_facts().tcpi_state;
+    return state == TCP_CLOSE_WAIT || state == TCP_CLOSE;
+  }
+  Result<> await_input(Instant deadline) override { return socket_.wait(POLLIN, deadline); }
   void resend_soon() override {
     constexpr int kLeastResendMicros = 45;  // TCP_RTO_MIN_US and TCP_DELACK_MAX_US, which older headers lack.
     constexpr int kLongestAckDelayMicros = 46;
@@ -199,6 +203,13 @@ class TcpStream final : public Stream {
   [[nodiscard]] Address peer() const override { return peer_; }
 
  private:
+  [[nodiscard]] tcp_info tcp_facts() const {
+    tcp_info facts{};
+    socklen_t size = sizeof facts;
+    ::getsockopt(socket_.descriptor(), IPPROTO_TCP, TCP_INFO, &facts, &size);
+    return facts;
+  }
+
   [[nodiscard]] ssize_t send(std::span<const ByteView> parts, std::size_t skip, int flags) const {
     if (parts.size() == 1) {
       const ByteView rest = parts.front().substr(skip);

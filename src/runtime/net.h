@@ -84,6 +84,10 @@ class Stream {
   // From any thread: for how long the other machine has failed to acknowledge what it was sent. A program
   // that merely does not read is not silent.
   [[nodiscard]] virtual Duration silence() const { return {}; }
+  // From any thread: whether the other end has closed the connection, or at least its sending half.
+  [[nodiscard]] virtual bool hung_up() const { return false; }
+  // Until something has arrived, or a read would fail. Only before TLS starts.
+  [[nodiscard]] virtual Result<> await_input(Instant /*deadline*/) { return {}; }
   // Has a lost packet sent again after 10 ms, and not TCP's usual 200. Both ends must ask for it, or a late
   // acknowledgement passes for a loss. Linux before 6.15 ignores it.
   virtual void resend_soon() {}

@@ -1,6 +1,7 @@
 // An engine whose statements are single words, so that the protocol is tested without SQL.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <functional>
 #include <mutex>
@@ -44,7 +45,12 @@ class FakeEngine final : public sql::Engine {
     return std::vector<sql::SessionInfo>(sessions_.size());
   }
   bool cancel_session(std::uint32_t) override { return false; }
-  bool kill_session(std::uint32_t) override { return false; }
+  bool kill_session(std::uint32_t id) override {
+    const std::scoped_lock lock(mutex_);
+    const auto found = std::ranges::find(sessions_, id, &Session::id);
+    if (found != sessions_.end()) (*found)->kill();
+    return found != sessions_.end();
+  }
   void kill_all_sessions() override {
     const std::scoped_lock lock(mutex_);
     for (Session* session : sessions_) session->kill();

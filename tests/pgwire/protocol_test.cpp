@@ -151,10 +151,16 @@ TEST(Protocol, CopyKeepsItsStatementAndDropsWhatFollowsAFailure) {
   EXPECT_NE(test.script.output.find(message('C', "copy\0"s)), Bytes::npos);
 }
 
+Outcome<Opening> opening_of(Link& link, const TlsContext* tls) {
+  HandshakeQueue handshakes;
+  Instant deadline = kNever;
+  return read_opening(link, tls, handshakes, deadline);
+}
+
 TEST(Opening, NegotiatesEncryptionAndVersion) {
   Harness test(opening(kGssRequest) + opening(kTlsRequest) +
                startup("_pq_.x\0y\0a\0late\0options\0-c a=b\\ c --d-e=f\0"s, kProtocolVersion + 2));
-  const auto login = std::get<sql::Login>(read_opening(test.link, nullptr, kNever).value());
+  const auto login = std::get<sql::Login>(opening_of(test.link, nullptr).value());
   EXPECT_EQ(test.script.output, "NN");
   EXPECT_EQ(test.link.replies().bytes(), message('v', "\0\3\0\0\0\0\0\1_pq_.x\0"s));
   EXPECT_EQ(login.database, "ann");
@@ -165,9 +171,9 @@ TEST(Opening, RefusesPlaintextOffLoopbackOrBehindATlsRequest) {
   const auto tls = TlsContext::load({}).value();
   Harness remote(startup());
   remote.script.host = "192.0.2.1";
-  EXPECT_THAT(read_opening(remote.link, tls.get(), kNever).error().message, HasSubstr("must use TLS"));
+  EXPECT_THAT(opening_of(remote.link, tls.get()).error().message, HasSubstr("must use TLS"));
   Harness early(opening(kTlsRequest) + startup());
-  EXPECT_THAT(read_opening(early.link, tls.get(), kNever).error().message, HasSubstr("unencrypted data"));
+  EXPECT_THAT(opening_of(early.link, tls.get()).error().message, HasSubstr("unencrypted data"));
 }
 
 Bytes damaged(Bytes bytes, std::mt19937& random) {
@@ -213,7 +219,7 @@ TEST(Fuzz, DamagedLoginsFailWithAFatalError) {
     std::mt19937 random(seed);
     Harness test(damaged(valid, random));
     const auto outcome = [&]() -> Outcome<> {
-      TRY(read_opening(test.link, nullptr, kNever));
+      TRY(opening_of(test.link, nullptr));
       TRY(authenticate(test.link, test.engine, "ann", "secret", kNever));
       return {};
     }();

@@ -45,6 +45,18 @@ class ServerTest : public ::testing::Test {
     server = must(Server::start(std::move(options)));
     server->attach(engine);
   }
+  // Gives what a client needs to verify it.
+  std::string restart_with_tls(ServerOptions options) {
+    const Identity authority = must(make_authority("authority"));
+    const Identity node = must(issue_certificate(authority, "n1", {"127.0.0.1"}));
+    const TlsFiles files{dir.path() / "ca", dir.path() / "certificate", dir.path() / "key"};
+    must(replace_file(files.authority, authority.certificate));
+    must(replace_file(files.certificate, node.certificate));
+    must(replace_file(files.key, node.key));
+    options.tls = must(TlsContext::load(files));
+    restart(std::move(options));
+    return "sslmode=verify-full sslrootcert=" + files.authority.string();
+  }
   [[nodiscard]] Connection connect(const std::string& more = "") const {
     const std::string info =
         fmt::format("host=127.0.0.1 port={} user=ann password=secret gssencmode=disable {}",
@@ -61,6 +73,7 @@ class ServerTest : public ::testing::Test {
     return eventually([&] { return engine.waiting == 1; });
   }
 
+  const ScratchDir dir;
   FakeEngine engine;
   std::unique_ptr<Server> server;
 };
@@ -85,15 +98,24 @@ TEST_F(ServerTest, TreatsAnUnknownUserLikeAWrongPassword) {
 }
 
 TEST_F(ServerTest, SpeaksVerifiedTls) {
-  const ScratchDir dir;
-  const Identity authority = must(make_authority("authority"));
-  const Identity node = must(issue_certificate(authority, "n1", {"127.0.0.1"}));
-  const TlsFiles files{dir.path() / "ca", dir.path() / "certificate", dir.path() / "key"};
-  must(replace_file(files.authority, authority.certificate));
-  must(replace_file(files.certificate, node.certificate));
-  must(replace_file(files.key, node.key));
-  restart({.tls = must(TlsContext::load(files))});
-  EXPECT_EQ(run(connect("sslmode=verify-full sslrootcert=" + files.authority.string()), "hello"), "hello");
+  const std::string verified = restart_with_tls({});
+  EXPECT_EQ(run(connect(verified), "hello"), "hello");
+}
+
+TEST_F(ServerTest, ClientsThatStallInTheirHandshakesDelayNoOtherLogin) {
+  const std::string verified = restart_with_tls({.login_timeout = 1h});
+  std::vector<std::unique_ptr<Stream>> stalled;
+  for (int count = 0; count < 100; ++count) {
+    Stream& stream = *stalled.emplace_back(must(Stream::connect(server->address(), kNever)));
+    must(stream.write(bytes_of(std::array{std::byteswap(8U), std::byteswap(kTlsRequest)})));
+    std::array<char, 1> answer{};
+    must(stream.read_exactly(answer));
+    if (count % 2 == 0) must(stream.write("\x16\x03"));
+  }
+  std::vector<std::future<std::string>> crowd(20);
+  for (auto& client : crowd)
+    client = std::async(std::launch::async, [&] { return run(connect(verified), "hello"); });
+  for (auto& client : crowd) EXPECT_EQ(client.get(), "hello");
 }
 
 TEST_F(ServerTest, CancelsAStatement) {
@@ -245,6 +267,22 @@ TEST_F(ServerTest, StrangersLeaveDescriptorsForFilesAndGiveWayToClients) {
     strangers.push_back(must(Stream::connect(server->address(), kNever)));
   EXPECT_TRUE(eventually([&] { return server->stats().refused > 0; }));
   EXPECT_TRUE(eventually([&] { return login_error().empty(); }));
+}
+
+TEST_F(ServerTest, EndsOnlyTheWaitingSessionsWhoseClientsHaveHungUp) {
+  const Connection patient = connect();
+  Connection in_statement = connect();
+  Connection in_commit = connect();
+  engine.saved = false;
+  ASSERT_EQ(PQsendQuery(patient.get(), "commit"), 1);
+  ASSERT_EQ(PQsendQuery(in_statement.get(), "sleep"), 1);
+  ASSERT_EQ(PQsendQuery(in_commit.get(), "commit"), 1);
+  ASSERT_TRUE(eventually([&] { return engine.waiting == 3; }));
+  in_statement.reset();
+  in_commit.reset();
+  EXPECT_TRUE(eventually([&] { return server->stats().sessions == 1; }));
+  engine.saved = true;
+  EXPECT_STREQ(PQcmdStatus(Answer(PQgetResult(patient.get()), PQclear).get()), "commit");
 }
 
 TEST_F(ServerTest, EndsTheSessionOfAClientThatVanishesBeforeItsAnswer) {
