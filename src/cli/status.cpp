@@ -37,7 +37,7 @@ Json node_report(const ShardLink& link, const Survey& survey, const NodeView& no
   for (const char* inner : {"record", "timelines", "standbys", "slots", "subscriptions", "last_repo"})
     report.erase(inner);
   for (const char* always : {"pid", "data_dir", "version", "flushed_lsn", "replayed_lsn", "last_rejoin",
-                             "lag_bytes", "absent_bytes"}) {
+                             "lag_bytes", "absent_bytes", "rejoin"}) {
     report.emplace(always, nullptr);
   }
   report.update(admin::json_of(node.member));
@@ -46,7 +46,9 @@ Json node_report(const ShardLink& link, const Survey& survey, const NodeView& no
   report["barred"] = survey.record && survey.record->is_barred(node.member.name);
   if (const NodeView* primary = survey.primary(); primary != nullptr && primary != &node) {
     for (const Json& standby : primary->status.at("standbys")) {
-      if (standby.at("name") == node.member.name) report["lag_bytes"] = standby.at("lag_bytes");
+      if (standby.at("name") != node.member.name) continue;
+      report["lag_bytes"] = standby.at("lag_bytes");
+      report["rejoin"] = standby.value("rejoin", Json());
     }
   }
   if (const auto& local = link.local()) {

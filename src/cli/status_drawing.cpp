@@ -55,6 +55,8 @@ std::string state_cell(const Json& node) {
     cell += fmt::format(" {:.0f}%",
                         100 * copy.at("bytes_done").get<double>() / copy.at("bytes_total").get<double>());
   }
+  if (const Json& rejoin = node.at("rejoin"); rejoin.is_object() && rejoin.at("seconds_left").is_number())
+    cell += fmt::format(" ({} left)", time_of(rejoin.at("seconds_left")));
   if (node.value("read_only", false)) {
     cell += " (read-only)";
   } else if (const Json absent = node.value("absent_bytes", Json()); absent.is_number() && absent > 0) {

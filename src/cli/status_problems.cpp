@@ -122,6 +122,16 @@ void add_node_problems(std::vector<std::string>& problems, const Survey& survey,
   }
 }
 
+void add_late_rejoins(std::vector<std::string>& problems, const NodeView& primary) {
+  for (const Json& standby : primary.status.at("standbys")) {
+    if (!standby.value("/rejoin/late"_json_pointer, false)) continue;
+    problems.push_back(fmt::format(
+        "{} will miss rejoin_deadline, even with writes slowed to rejoin_floor_percent. Lower the "
+        "load, or give it a faster machine or a later deadline.",
+        standby.at("name").get<std::string>()));
+  }
+}
+
 void add_etcd_problems(std::vector<std::string>& problems, const Survey& survey) {
   std::map<std::string, Names> witnesses;
   for (const NodeView& node : survey.nodes) {
@@ -247,6 +257,7 @@ std::vector<std::string> problems_of(const ShardLink& link, const Survey& survey
     problems.emplace_back("Automatic failover is paused. Turn it on with: tideline resume");
   }
   for (const NodeView& node : survey.nodes) add_node_problems(problems, survey, node);
+  if (survey.primary() != nullptr) add_late_rejoins(problems, *survey.primary());
   add_stray_problems(problems, survey);
   if (!survey.etcd_error) add_etcd_problems(problems, survey);
   std::ranges::move(weak_points(link, survey), std::back_inserter(problems));

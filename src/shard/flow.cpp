@@ -20,6 +20,7 @@ constexpr double kGentle = 0.05;
 
 std::string FlowLimit::describe() const {
   if (kind == Consumer::Kind::kArchive) return "the archive";
+  if (kind == Consumer::Kind::kRejoin) return "the rejoin of " + node;
   return (kind == Consumer::Kind::kReplay ? "replay on " : "checkpoints on ") + node;
 }
 

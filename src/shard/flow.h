@@ -14,7 +14,12 @@
 namespace tideline {
 
 struct Consumer {
-  enum class Kind : std::uint8_t { kReplay, kArchive, kCheckpoints };
+  enum class Kind : std::uint8_t {
+    kReplay,
+    kArchive,
+    kCheckpoints,
+    kRejoin
+  };  // See rejoin_pace.h for the last.
 
   Kind kind{};
   std::string node;

@@ -10,6 +10,13 @@ double seconds_of(Duration duration) { return std::round(to_seconds(duration) * 
 
 Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
+Json rejoin_of(const NodeStatus& status, const std::string& name) {
+  const auto found = status.rejoins.find(name);
+  if (found == status.rejoins.end()) return {};
+  const RejoinOutlook& outlook = found->second;
+  return {{"seconds_left", outlook.left ? Json(seconds_of(*outlook.left)) : Json()}, {"late", outlook.late}};
+}
+
 Json standbys_of(const NodeStatus& status) {
   Json standbys = Json::array();
   for (const StandbyProgress& standby : status.standbys) {
@@ -19,7 +26,8 @@ Json standbys_of(const NodeStatus& status) {
                         {"silent_seconds", seconds_of(now() - standby.last_heard)},
                         {"flushed_lsn", standby.flushed.to_string()},
                         {"replayed_lsn", standby.replayed.to_string()},
-                        {"lag_bytes", status.saved.bytes_since(standby.replayed)}});
+                        {"lag_bytes", status.saved.bytes_since(standby.replayed)},
+                        {"rejoin", rejoin_of(status, standby.name)}});
   }
   return standbys;
 }

@@ -22,7 +22,7 @@ struct Given {
 enum class Shape : std::uint8_t { kText, kNumber, kList };
 
 // How one kind of value is read into a Config, and shown again.
-struct Field {
+struct ValueKind {
   std::function<Result<>(Config&, const Given&)> read;
   std::function<std::string(const Config&)> show = [](const Config&) { return std::string(); };
   Shape shape = Shape::kText;
@@ -32,7 +32,7 @@ struct Field {
 struct Setting {
   std::string_view group;
   std::string_view key;
-  Field field;
+  ValueKind field;
   std::string_view meaning;
   Scope scope = Scope::kNode;
 };
@@ -50,7 +50,7 @@ std::vector<std::string> split_list(std::string_view text) {
   return items;
 }
 
-Field text(std::string Config::* member) {
+ValueKind text(std::string Config::* member) {
   return {[=](Config& config, const Given& given) -> Result<> {
             config.*member = given.text;
             return {};
@@ -58,8 +58,8 @@ Field text(std::string Config::* member) {
           [=](const Config& config) { return config.*member; }};
 }
 
-Field name(std::string Config::* member) {
-  Field field = text(member);
+ValueKind name(std::string Config::* member) {
+  ValueKind field = text(member);
   field.read = [=](Config& config, const Given& given) -> Result<> {
     if (!given.text.empty()) TRY(check_name("the name", given.text));
     config.*member = given.text;
@@ -68,7 +68,7 @@ Field name(std::string Config::* member) {
   return field;
 }
 
-Field path(const std::function<Path&(Config&)>& place) {
+ValueKind path(const std::function<Path&(Config&)>& place) {
   return {.read = [=](Config& config, const Given& given) -> Result<> {
             place(config) = resolve(given);
             return {};
@@ -76,15 +76,15 @@ Field path(const std::function<Path&(Config&)>& place) {
           .is_path = true};
 }
 
-Field tls_file(TlsFiles Config::* files, Path TlsFiles::* which) {
+ValueKind tls_file(TlsFiles Config::* files, Path TlsFiles::* which) {
   return path([=](Config& config) -> Path& { return config.*files.*which; });
 }
 
-Field secret(Secret Config::* member) {
+ValueKind secret(Secret Config::* member) {
   return path([=](Config& config) -> Path& { return (config.*member).file; });
 }
 
-Field address(Address Config::* member) {
+ValueKind address(Address Config::* member) {
   return {[=](Config& config, const Given& given) -> Result<> {
     config.*member = TRY(Address::parse(given.text));
     return {};
@@ -92,7 +92,7 @@ Field address(Address Config::* member) {
 }
 
 // `least` does not rule out 0 where that is the default, which stands for "no limit".
-Field size(std::uint64_t Config::* member, std::uint64_t least) {
+ValueKind size(std::uint64_t Config::* member, std::uint64_t least) {
   return {[=](Config& config, const Given& given) -> Result<> {
             const std::uint64_t bytes = TRY(parse_size(given.text));
             if (bytes < least && bytes != Config{}.*member) {
@@ -109,7 +109,7 @@ constexpr Duration kLongestInterval = 3650 * 24h;
 constexpr Duration kLongestTimeout = 7 * 24h;
 
 // A value above `most` is a way to say "never", and counts as `most`.
-Field duration(Duration Config::* member, Duration least, Duration most = kLongestInterval) {
+ValueKind duration(Duration Config::* member, Duration least, Duration most = kLongestInterval) {
   return {[=](Config& config, const Given& given) -> Result<> {
             const Duration value = TRY(parse_duration(given.text));
             if (value < least)
@@ -129,7 +129,7 @@ Result<std::uint64_t> parse_number(std::string_view text, std::uint64_t least, s
   return value;
 }
 
-Field number(std::uint64_t Config::* member, std::uint64_t least, std::uint64_t most) {
+ValueKind number(std::uint64_t Config::* member, std::uint64_t least, std::uint64_t most) {
   return {[=](Config& config, const Given& given) -> Result<> {
             config.*member = TRY(parse_number(given.text, least, most));
             return {};
@@ -139,7 +139,7 @@ Field number(std::uint64_t Config::* member, std::uint64_t least, std::uint64_t 
 
 bool is_url(std::string_view text) { return text.find("://") != std::string_view::npos; }
 
-Field place(std::string Config::* member) {
+ValueKind place(std::string Config::* member) {
   return {.read = [=](Config& config, const Given& given) -> Result<> {
             config.*member = is_url(given.text) ? given.text : resolve(given).string();
             return {};
@@ -150,11 +150,11 @@ Field place(std::string Config::* member) {
 Result<const Setting*> find_setting(std::string_view key);
 
 // The second repository's value for `key`, which is read as the first's is. Empty text unsets it.
-Field twin(const std::string& key, bool is_path = false) {
+ValueKind twin(const std::string& key, bool is_path = false) {
   const auto read = [=](Config& config, const Given& given) -> Result<> {
     config.second_values.erase(key);
     if (given.text.empty()) return {};
-    const Field& field = TRY(find_setting(key))->field;
+    const ValueKind& field = TRY(find_setting(key))->field;
     Config trial;
     TRY(field.read(trial, given));
     config.second_values[key] = is_path ? resolve(given).string() : field.show(trial);
@@ -187,7 +187,7 @@ Result<> read_endpoints(Config& config, const Given& given) {
   return {};
 }
 
-Field addresses(std::map<std::string, Address> Config::* member) {
+ValueKind addresses(std::map<std::string, Address> Config::* member) {
   const auto read = [=](Config& config, const Given& given) -> Result<> {
     (config.*member).clear();
     for (const std::string& item : split_list(given.text)) {
@@ -200,8 +200,8 @@ Field addresses(std::map<std::string, Address> Config::* member) {
   return {.read = read, .shape = Shape::kList};
 }
 
-Field addressing() {
-  Field field = text(&Config::s3_addressing);
+ValueKind addressing() {
+  ValueKind field = text(&Config::s3_addressing);
   field.read = [](Config& config, const Given& given) -> Result<> {
     if (given.text != "path" && given.text != "virtual")
       return fail(ErrorCode::kInvalid, "it is `path` or `virtual`");
@@ -270,6 +270,8 @@ const std::vector<Setting>& settings() {
     {"etcd", "etcd_peers", addresses(&C::etcd_peers), "A list of `NODE=HOST:PORT` for `serve-etcd`. A member talks to the others on that port, and to clients on the one below."},
     {"etcd", "etcd_newcomer", name(&C::etcd_newcomer), "The member that `node add` or `node replace` last gave a place in that etcd. Its `serve-etcd` sets a former member's data aside."},
     {"etcd", "failover_timeout", duration(&C::failover_timeout, 50ms, kLongestTimeout), "How long a primary may be silent before it is replaced. A broken connection does not wait for it.", kAtRestart},
+    {"etcd", "rejoin_deadline", duration(&C::rejoin_deadline, 1s, kLongestTimeout), "How soon a standby that returns must have caught up, even if writes must slow down for it.", kAtRestart},
+    {"etcd", "rejoin_floor_percent", number(&C::rejoin_floor_percent, 10, 100), "Writes are never slowed below this share of their rate for that. 100 never slows them.", kAtRestart},
 
     {"Repository", "repo", place(&C::repo), "A folder that every node mounts, or `s3://BUCKET/PREFIX`."},
     {"Repository", "repo_key_file", secret(&C::repo_key), "With a key, backups, archived log and reports are encrypted. Keep a copy away from the nodes."},
@@ -558,7 +560,7 @@ Result<> Config::check_for_serving() const {
 Result<std::string> setting_as_toml(std::string_view assignment) {
   const auto [key, given] = TRY(split_assignment(assignment));
   Config scratch;
-  const Field& field = TRY(apply(scratch, key, given))->field;
+  const ValueKind& field = TRY(apply(scratch, key, given))->field;
   if (field.shape == Shape::kNumber) return fmt::format("{} = {}\n", key, field.show(scratch));
   if (field.shape == Shape::kText) {
     const bool resolves = field.is_path && !is_url(given.text);

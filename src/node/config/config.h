@@ -121,6 +121,8 @@ struct Config {
   std::uint64_t max_connections = 2000;
   Duration slow_statement_time = 1s;
   Duration failover_timeout = 1s;
+  Duration rejoin_deadline = 5min;
+  std::uint64_t rejoin_floor_percent = 50;
 
   // In a running node: shared_values() as they were before the shard's were applied.
   std::map<std::string, std::string> file_values;

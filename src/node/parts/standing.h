@@ -51,6 +51,7 @@ struct Steering {
   std::uint8_t strain_percent = 0;  // For these two, see NodeReport.
   Names behind;
   std::optional<FlowLimit> limit;
+  RejoinOutlooks rejoins;
 };
 
 // Thread-safe.

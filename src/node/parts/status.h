@@ -22,6 +22,7 @@
 #include "shard/health.h"
 #include "shard/record.h"
 #include "shard/rehearsal.h"
+#include "shard/rejoin_pace.h"
 #include "sql/replication_slots.h"
 #include "sql/subscriber.h"
 #include "txn/moment.h"
@@ -94,6 +95,7 @@ struct NodeStatus {
   std::optional<SecondRepoStatus> second_repo;           // On the primary.
   std::vector<StandbyProgress> standbys;                 // On the primary.
   std::optional<FlowLimit> flow_limit;                   // Likewise.
+  RejoinOutlooks rejoins;                                // Likewise.
   std::vector<sql::ReplicationSlot> slots;               // Likewise.
   std::optional<txn::HistoryStart> readable_from;        // Likewise.
   std::vector<sql::SubscriptionActivity> subscriptions;  // Likewise.

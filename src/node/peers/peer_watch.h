@@ -17,6 +17,7 @@ class PeerWatch {
   void watch(const std::vector<Member>& members, bool busy);
   // Of those that answered lately.
   [[nodiscard]] std::vector<NodeReport> reports() const;
+  [[nodiscard]] Vitals vitals_of(const std::string& name) const;
   // Whether it has a symptom. A standby that is only overloaded is still better passed over.
   [[nodiscard]] bool limping(const std::string& name) const;
   [[nodiscard]] bool too_weak(const std::string& name) const;  // See Vitals.
@@ -39,7 +40,6 @@ class PeerWatch {
   };
 
   void ask(Link& link, const std::stop_token& stop);
-  [[nodiscard]] Vitals vitals_of(const std::string& name) const;
   [[nodiscard]] bool answers(const Link& link) const;
 
   const Config& config_;

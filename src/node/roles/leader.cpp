@@ -374,17 +374,25 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
 
 void Leader::steer(const std::vector<StandbyProgress>& standbys) {
   txn::Database& database = service_.instance()->database();
-  const std::optional<FlowLimit> limit =
-      flow_.judge(now(), storage_.log().saved().get(), consumers_of_log(standbys));
+  const Lsn saved = storage_.log().saved().get();
+  std::optional<FlowLimit> limit = flow_.judge(now(), saved, consumers_of_log(standbys));
+  const RejoinOutlooks rejoins = rejoin_pace_.judge(now(), saved, returners(standbys));
+  for (const auto& [node, outlook] : rejoins) {
+    if (const std::optional<double> rate = outlook.most_bytes_per_second;
+        rate && (!limit || *rate < limit->bytes_per_second))
+      limit = {*rate, Consumer::Kind::kRejoin, node};
+  }
   database.limit_log_rate(limit ? limit->bytes_per_second : 0);
   if (limit && now() > next_flow_news_) {
     next_flow_news_ = now() + kFlowNewsGap;
     report_info("flow.limited", "writes wait for {}, at {:.1f} MB of log a second", limit->describe(),
                 limit->bytes_per_second / 1e6);
   }
-  double strain = archiver_ ? strain_of(archiver_->status(), storage_.log().saved().get(), config_) : 0;
+  double strain = archiver_ ? strain_of(archiver_->status(), saved, config_) : 0;
   if (limit && limit->kind != Consumer::Kind::kCheckpoints) strain = 2;
-  Steering steering{.strain_percent = static_cast<std::uint8_t>(std::min(strain, 2.0) * 100), .limit = limit};
+  Steering steering{.strain_percent = static_cast<std::uint8_t>(std::min(strain, 2.0) * 100),
+                    .limit = limit,
+                    .rejoins = rejoins};
   for (const StandbyProgress& standby : standbys) {
     if (!standby.current()) steering.behind.push_back(standby.name);
   }
@@ -405,6 +413,26 @@ std::vector<Consumer> Leader::consumers_of_log(const std::vector<StandbyProgress
     consumers.push_back(archive_as_consumer(archive, storage_.log().statistics().room_bytes));
   }
   return consumers;
+}
+
+std::vector<Returner> Leader::returners(const std::vector<StandbyProgress>& standbys) const {
+  const ShardRecord record = *links_.records.known();
+  std::vector<Returner> returners;
+  for (const StandbyProgress& standby : standbys) {
+    // One that copies pages has no position yet, and neither has one before its first report.
+    if (!standby.connected || rebuilding(standby) || standby.replayed == Lsn()) continue;
+    // One that has caught up may not serve for some other reason. Slower writes would not help it.
+    const bool current =
+        standby.replay_lag == Lag::kPrompt || (standby.serving && standby.replay_lag == Lag::kNear);
+    // One that replays as fast as it can is overloaded, which counts as a symptom but is no fault.
+    const bool limps = standby.limps && links_.others->vitals_of(standby.name).limping();
+    returners.push_back({.node = standby.name,
+                         .stream = standby.joined_at.offset(),
+                         .replayed = standby.replayed,
+                         .current = current,
+                         .may_hold_back = !limps && !record.is_barred(standby.name)});
+  }
+  return returners;
 }
 
 repo::ArchiveStatus Leader::leading_archive() const {
@@ -520,7 +548,9 @@ void Leader::describe(NodeStatus& status) const {
   status.standbys = standbys();
   if (const std::string doubt = sync_keeper_->doubt(); !doubt.empty())
     status.etcd_troubles.push_back("commits wait: " + doubt);
-  status.flow_limit = standing_.steering().limit;
+  const Steering steering = standing_.steering();
+  status.flow_limit = steering.limit;
+  status.rejoins = steering.rejoins;
   std::erase_if(status.log_needs, [](const Retention::Need& need) { return need.from == Lsn::max(); });
   if (!archiver_) return;
   const repo::ArchiveStatus archive = archiver_->status();

@@ -79,6 +79,7 @@ class Leader {
   // Admits no more than all who work off the log can carry, and tells the others who is behind.
   void steer(const std::vector<StandbyProgress>& standbys);
   [[nodiscard]] std::vector<Consumer> consumers_of_log(const std::vector<StandbyProgress>& standbys) const;
+  [[nodiscard]] std::vector<Returner> returners(const std::vector<StandbyProgress>& standbys) const;
   // That of the repository which is further. Commits wait for no other.
   [[nodiscard]] repo::ArchiveStatus leading_archive() const;
   [[nodiscard]] LogNeeds inherit_needs();
@@ -95,6 +96,7 @@ class Leader {
   bool admitted_before_ = false;
   std::atomic<bool> writes_stopped_ = false;
   Flow flow_{config_.failover_timeout};
+  RejoinPace rejoin_pace_{{config_.rejoin_deadline, static_cast<double>(config_.rejoin_floor_percent) / 100}};
   Instant next_flow_news_;
   Spell isolation_;
   Spell starvation_;

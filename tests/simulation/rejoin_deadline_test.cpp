@@ -1,0 +1,85 @@
+// A standby that replays more slowly than clients write returns to its shard.
+#include "simulation/play_script.h"
+
+namespace tideline::simulation {
+namespace {
+
+constexpr Duration kDeadline = 20s;
+// Replay takes 2 MiB at a time, so it does four fifths of the 5 MiB a second that the client offers.
+constexpr Duration kBatchTime = 500ms;
+constexpr Duration kWriteGap = 50ms;
+constexpr const char* kWrite = "UPDATE receipts SET body = repeat(md5(random()::text), 8192)";
+
+Shape with_floor(std::uint64_t percent) {
+  return {.adjust = [percent](Config& config) {
+    config.rejoin_deadline = kDeadline;
+    config.rejoin_floor_percent = percent;
+    config.failover_timeout = 1s;
+    config.cache_size = 16 * kMiB;
+    config.redo_distance = kGiB;
+    config.log_segment = config.standby_log_limit = 0;
+    config.backup_at.reset();
+    config.second_repo.clear();
+  }};
+}
+
+struct Outcome {
+  bool caught_up = false;
+  bool held_writes = false;
+  bool called_late = false;
+};
+
+Outcome return_slowly(Script& script) {
+  script.sql("CREATE TABLE receipts (body text); INSERT INTO receipts VALUES ('')");
+  const Host& primary = script.node("n1");
+  Host& slow = script.node("n3");
+  Client client = must("connecting", Client::connect(primary.config, kRecoveryTime));
+  const auto write_until = [&](Duration longest, const std::function<bool()>& done) {
+    for (const Time end = true_time() + longest; !done();) {
+      const Time next = true_time() + kWriteGap;
+      if (next > end) return false;
+      must("writing", client.query(kWrite, kRecoveryTime));
+      if (const Time time = true_time(); time < next) pass(next - time);
+    }
+    return true;
+  };
+  const auto is_rejoining = [&] { return primary.status->rejoins.contains("n3"); };
+
+  world().at_fault_point = [&slow, usual = world().at_fault_point](std::string_view point) {
+    if (point == "replay.batch" && Host::current() == &slow) pass(kBatchTime);
+    return usual(point);
+  };
+  script.isolate(slow, 6s);
+  pass(4s);
+  if (!write_until(kRecoveryTime, is_rejoining)) broken("stuck", "n3 does not return");
+
+  Outcome outcome;
+  outcome.caught_up = write_until(kDeadline, [&] {
+    const std::optional<FlowLimit>& limit = primary.status->flow_limit;
+    outcome.held_writes |= limit && limit->kind == Consumer::Kind::kRejoin;
+    outcome.called_late |= is_rejoining() && primary.status->rejoins.at("n3").late;
+    return !is_rejoining();
+  });
+  return outcome;
+}
+
+TEST(RejoinDeadline, WritesSlowDownSoThatItIsMet) {
+  play_script(with_floor(50), [](Script& script) {
+    const Outcome outcome = return_slowly(script);
+    if (!outcome.caught_up || !outcome.held_writes)
+      broken("wrong outcome", "caught up: {}; writes held: {}", outcome.caught_up, outcome.held_writes);
+  });
+}
+
+TEST(RejoinDeadline, AFloorThatKeepsItFromBeingMetIsReported) {
+  play_script(with_floor(100), [](Script& script) {
+    const Outcome outcome = return_slowly(script);
+    if (outcome.caught_up || outcome.held_writes || !outcome.called_late) {
+      broken("wrong outcome", "caught up: {}; writes held: {}; called late: {}", outcome.caught_up,
+             outcome.held_writes, outcome.called_late);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace tideline::simulation
