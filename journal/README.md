@@ -14,6 +14,8 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Routes](routes.md) | Two copies from the primary, and standbys that feed each other |
 | [The mesh](mesh.md) | One copy in shares when links are full; late shares; the pace of catching up |
 | [Flow control](flow-control.md) | To admit only what replay, checkpoints and the archive can carry |
+| [A deadline for a rejoin](rejoin-deadline.md) | How far writes slow down for a standby that returns |
+| [One feature level](feature-level.md) | When a shard may use new formats; tagged fields in messages |
 | [Row notes](row-notes.md) | How changed rows get into the log for the stream of changes, and what that costs |
 | [Replication slots](replication-slots.md) | Slots as rows, one reader for each, and keeping 0.4.0 out |
 | [Subscriptions](subscriptions.md) | How another database's changes are copied, applied and confirmed |
