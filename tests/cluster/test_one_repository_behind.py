@@ -232,7 +232,7 @@ def test_etcd_alone_shows_that_a_repository_has_missed_a_rollback(new_shard, fol
     assert shard.json("restore", "--dry-run")["target_lsn"] == good
     for lost in ("n1", "repo"):
         shutil.rmtree(shard.dir / lost)
-    restore = ("restore", "--second", "--dry-run")
+    restore = ("restore", "--second", "--dry-run", "--without-other-repository")
     assert "was rolled back" in shard.refusal(*restore)
     assert shard.json(*restore, "--to-name", "good")["target_lsn"] == good
     assert position(shard.json(*restore, "--timeline", 1)["target_lsn"]) > position(good)
@@ -269,7 +269,8 @@ def test_a_backup_by_hand_goes_to_the_second_while_the_first_stays_away(new_shar
     (shard.dir / "repo").rename(folder / "away")
     pay(shard, 1)
     taken = shard.json("backup", "create")["id"]
-    shard.run("restore", "--second", "--backup", taken, "--into", folder / "restored")
+    alone = ("--second", "--without-other-repository")
+    shard.run("restore", *alone, "--backup", taken, "--into", folder / "restored")
     (folder / "away").rename(shard.dir / "repo")
     eventually("the first gets it too", lambda: taken in complete(shard))
 
