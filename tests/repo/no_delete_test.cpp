@@ -1,6 +1,7 @@
 // A bucket whose key may write, but not delete.
 #include <gmock/gmock.h>
 
+#include "base/error_cause.h"
 #include "repo/fixture.h"
 #include "repo/minio.h"
 #include "repo/restore/reader_lease.h"
@@ -40,7 +41,8 @@ class KeyWithoutDelete : public testing::Test {
   const ArmedFault denial{"repo.s3.remove", [this]() -> Result<> {
                             if (may_delete) return {};
                             ++denials;
-                            return fail(ErrorCode::kDenied, "HTTP 403 AccessDenied");
+                            return fail(ErrorCode::kDenied, ErrorCause::kRightLacking,
+                                        "HTTP 403 AccessDenied");
                           }};
   std::unique_ptr<Shard> shard;
   Pulse pulse;
