@@ -19,3 +19,5 @@ A test tries all 625 series of four breaks, and gets the same answers either way
 
 **Wrong guess.** "A history has missed a break unless it has that timeline" is too strict. A loss is often a claim whose election failed, and a timeline that starts where another did takes its place in the history.
 Every node would then have predated a rollback for ever. The fork is no test for a loss either, since an abandonment may go on from a longer log.
+
+Nor does a rollback always begin at its target. One that is repeated after a crash begins past the timeline of its first try, and its own leader then seemed to have missed it. `test_a_rollback_to_a_restored_folder_can_be_repeated` showed that. Such a break has no fork.

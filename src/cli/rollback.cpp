@@ -181,9 +181,12 @@ Result<> roll_back_stopped(const RollbackFlags& flags) {
   TRY(keep_shard_settings(*repository, config.data_dir));
   TRY(leave_given_numbers(config.data_dir, timeline, given_up));
   TRY(fault_point("rollback.before_record"));
+  Break rollback = given_up.as_break(Break::Kind::kRestore, before, kept);
+  // A run that was cut short has begun a timeline at the target, so this one begins somewhere past that.
+  if (const History own = control->state().history; own.timeline_from(target) != own.timeline_until(target))
+    rollback.fork.reset();
   ShardRecord record =
-      TRY(with_rollback(before, flags.node, given_up.as_break(Break::Kind::kRestore, before, kept),
-                        flags.losses.members, all_archived.has_value()));
+      TRY(with_rollback(before, flags.node, rollback, flags.losses.members, all_archived.has_value()));
   record = TRY(link.store().swap(record));
   TRY(fault_point("rollback.after_record"));
   // Not before: if the folder then joined the shard for a resync, this timeline would pass for its newest.

@@ -9,6 +9,12 @@ namespace {
 
 constexpr Duration kLongCut = 30s;
 
+// A schedule of backups would expire the target.
+Shape shape_of(std::size_t nodes) {
+  return {.zones = std::vector<std::string>(nodes),
+          .adjust = [](Config& config) { config.backup_at.reset(); }};
+}
+
 // Makes a payment that a rollback by n3 is to undo.
 RollbackRequest make_a_mistake(Script& script) {
   script.sql("CREATE TABLE payments (id int PRIMARY KEY)");
@@ -42,7 +48,7 @@ TEST(Rollback, AStandbyThatIsCutOffAtAnyStepNeverShowsWhatWasUndone) {
   for (const char* step : {"rollback.writes_stopped", "rollback.before_record", "rollback.members_closed",
                            "rollback.after_record"}) {
     SCOPED_TRACE(step);
-    play_script({}, [step](Script& script) {
+    play_script(shape_of(3), [step](Script& script) {
       const RollbackRequest request = make_a_mistake(script);
       script.faults.set_trap(step, [&](Host&) { script.isolate(script.node("n2"), kLongCut); });
       const Result<RollbackSummary> outcome = roll_back(script, request);
@@ -55,7 +61,7 @@ TEST(Rollback, AStandbyThatIsCutOffAtAnyStepNeverShowsWhatWasUndone) {
 }
 
 TEST(Rollback, AStandbyThatStartsAfterTheLastLookWaits) {
-  play_script({.zones = {"", "", "", ""}}, [](Script& script) {
+  play_script(shape_of(4), [](Script& script) {
     RollbackRequest request = make_a_mistake(script);
     request.running.emplace_back("n4");
     Host& late = script.node("n2");
@@ -71,7 +77,7 @@ TEST(Rollback, AStandbyThatStartsAfterTheLastLookWaits) {
 
 // To the rollback's leader, a node that was killed again looks as one behind a firewall does.
 TEST(Rollback, RefusesIfAStandbyThatWasStoppedHasServedSince) {
-  play_script({.zones = {"", "", "", ""}}, [](Script& script) {
+  play_script(shape_of(4), [](Script& script) {
     RollbackRequest request = make_a_mistake(script);
     Host& late = script.node("n2");
     const auto look = [&] {
@@ -88,7 +94,9 @@ TEST(Rollback, RefusesIfAStandbyThatWasStoppedHasServedSince) {
     script.await_health();
     late.kill(kUntilStarted);
     script.await_health();
-    if (roll_back(script, request)) broken("wrong rollback", "it passed over n2, which may still serve");
+    const Result<RollbackSummary> outcome = roll_back(script, request);
+    if (outcome) broken("wrong rollback", "it passed over n2, which may still serve");
+    if (!outcome.error().message.contains("n2 does not answer")) must("the rollback", outcome);
     script.await_health();
     look();
     must("the rollback", roll_back(script, request));
@@ -96,7 +104,7 @@ TEST(Rollback, RefusesIfAStandbyThatWasStoppedHasServedSince) {
 }
 
 TEST(Rollback, StandbysServeAgainIfItsLeaderFailsBeforeTheDecision) {
-  play_script({}, [](Script& script) {
+  play_script(shape_of(3), [](Script& script) {
     const RollbackRequest request = make_a_mistake(script);
     script.faults.set_trap("rollback.members_closed", [&](Host& leader) {
       script.await("n2 is closed", [&] { return !script.node("n2").serves(); });
