@@ -9,7 +9,7 @@ The figures are processor time on a machine with three times as many running pro
 |---|--:|--:|--:|
 | The plain build | 80 to 110 core-minutes | 43 | ccache |
 | The build with ASan and UBSan | About 85 on an idle machine | 65 | ccache |
-| The build with TSan | The same | Less | ccache |
+| The build with TSan | The same | 42 | ccache |
 | Earlier releases | About 120, for three | 32, for one | Kept in the user's cache |
 | clang-tidy | About 270 | A third less | Under one |
 | Python tests | 10 workers, after all else | 10 beside the builds, then 28 | The same |
