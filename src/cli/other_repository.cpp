@@ -150,7 +150,10 @@ Result<repo::RestorePlan> plan_beside(const Config& own, const std::optional<Con
         "the latter has with --to-lsn {} --without-other-repository",
         url, named.timeline.number, repository.url(), plan.target);
   }
-  if (!read && (named.timeline != newest || target.name)) {
+  // One whose names end on a timeline of this history knows of nothing later.
+  const bool names_suffice =
+      std::ranges::count(plan.archive_history.entries(), named.timeline, &History::Entry::timeline) > 0;
+  if (!read && (!names_suffice || target.name)) {
     const std::string doubt = fmt::format(
         "{} may know of later commits or of a rollback, and cannot be read: {}", url, read.error().message);
     if (!flags.other_is_lost) {
