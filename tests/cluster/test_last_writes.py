@@ -26,9 +26,9 @@ def marks(folder, monkeypatch):
     return folder / "marks"
 
 
-def pay_and_lose_power(lone_node, run_dir):
+def pay_and_lose_power(lone_node, run_dir, copy_of_n1=None):
     conninfo = lone_node.conninfo()
-    with repository_away(lone_node):
+    with repository_away(lone_node, copy_of_n1):
         paid = sql(conninfo, PAY)
         crash(lone_node, "n1")
     for file in run_dir.iterdir():
@@ -61,9 +61,7 @@ def test_a_single_node_notices_damage_to_its_last_flush(lone_node, run_dir):
 
 def test_a_single_node_notices_an_older_folder_after_a_reboot(marks, lone_node, run_dir):
     lone_node.sql(TABLE)
-    lone_node.await_archive()
-    lone_node.snapshot("n1", "older")
-    paid = pay_and_lose_power(lone_node, run_dir)
+    paid = pay_and_lose_power(lone_node, run_dir, "older")
     (lone_node.dir / "n1").rename(lone_node.dir / "newest")
     (lone_node.dir / "older").rename(lone_node.dir / "n1")
     assert not leads_after_a_start(lone_node, "on this machine, but its log ends")
@@ -77,9 +75,7 @@ def test_a_single_node_notices_an_older_folder_after_a_reboot(marks, lone_node, 
 
 def test_a_crashed_single_node_does_not_lead_on_a_machine_that_never_saw_it(marks, lone_node, run_dir):
     lone_node.sql(TABLE)
-    lone_node.await_archive()
-    lone_node.snapshot("n1", "older")
-    pay_and_lose_power(lone_node, run_dir)
+    pay_and_lose_power(lone_node, run_dir, "older")
     for gone in (marks, lone_node.dir / "n1"):
         gone.rename(gone.with_name("on-the-other-machine-" + gone.name))
     (lone_node.dir / "older").rename(lone_node.dir / "n1")
@@ -97,9 +93,7 @@ def put_the_older_files_back(lone_node):
 
 def test_a_crashed_single_node_does_not_lead_without_its_marks(lone_node, run_dir):
     lone_node.sql(TABLE)
-    lone_node.await_archive()
-    lone_node.snapshot("n1", "older")
-    pay_and_lose_power(lone_node, run_dir)
+    pay_and_lose_power(lone_node, run_dir, "older")
     put_the_older_files_back(lone_node)
     assert not leads_after_a_start(lone_node, "older copy")
 
@@ -128,9 +122,7 @@ def test_a_stop_that_etcd_missed_lets_a_single_node_move_but_not_go_back(lone_no
     assert lone_node.sql(PAID) == paid
 
     shutil.rmtree(lone_node.dir / "older")
-    lone_node.await_archive()
-    lone_node.snapshot("n1", "older")  # It still has the note of that stop.
-    pay_and_lose_power(lone_node, run_dir)
+    pay_and_lose_power(lone_node, run_dir, "older")  # The copy still has the note of that stop.
     put_the_older_files_back(lone_node)
     assert not leads_after_a_start(lone_node, "older copy")
 
@@ -139,9 +131,7 @@ def test_nor_does_one_that_saved_alone_while_a_member_joined(lone_node, run_dir)
     lone_node.sql(TABLE)
     lone_node.run("node", "add", "n2", env={"TIDELINE_FAULTS": "log.sync=crash"}, check=False)
     lone_node.await_state("n2", "down")
-    lone_node.await_archive()
-    lone_node.snapshot("n1", "older")
-    pay_and_lose_power(lone_node, run_dir)  # The mark on disk goes too, as on another machine.
+    pay_and_lose_power(lone_node, run_dir, "older")  # The mark on disk goes too, as on another machine.
     (lone_node.dir / "n1").rename(lone_node.dir / "newest")
     (lone_node.dir / "older").rename(lone_node.dir / "n1")
     assert not leads_after_a_start(lone_node, "--accept-data-loss")
@@ -156,13 +146,13 @@ def test_a_newcomer_does_not_help_an_older_folder_to_lead(lone_node, run_dir, wi
     shard.run("cluster", "stop", "n2")
     shard.await_archive()
     older_marks = {file: file.read_bytes() for file in run_dir.iterdir()}
-    shard.snapshot("n1", "older")
     conninfo = shard.conninfo("n1")
     if witness == "on this machine":
-        with repository_away(shard):
+        with repository_away(shard, "older"):
             sql(conninfo, PAY)
             crash(shard, "n1")
     else:
+        shard.snapshot("n1", "older")
         sql(conninfo, PAY)
         shard.await_archive()
         crash(shard, "n1")

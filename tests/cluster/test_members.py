@@ -168,8 +168,8 @@ def test_a_dead_nodes_hold_on_the_log_passes_to_nobody(new_shard, spawn):
 
 def write_past_a_copy_and_the_archive(lone_node):
     lone_node.await_archive()
-    lone_node.snapshot("n1", "copy")
     (lone_node.dir / "repo").rename(lone_node.dir / "disk")
+    lone_node.snapshot("n1", "copy")
     lone_node.sql(Payments.TABLE)
 
 

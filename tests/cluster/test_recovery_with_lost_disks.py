@@ -91,9 +91,8 @@ def test_a_recovery_does_not_hide_what_a_growing_shard_saved_alone(lone_node):
     shard.await_state("n2", "down")
     shard.await_archive()
     await_copy_of_record(shard, "n1", '"growing":true')
-    shard.snapshot("n1", "older")
     conninfo = shard.conninfo("n1")
-    with repository_away(shard):
+    with repository_away(shard, "older"):
         sql(conninfo, PAY)
         crash(shard, "n1")
     shutil.rmtree(shard.dir / "n1")

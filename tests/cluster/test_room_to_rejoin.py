@@ -129,7 +129,7 @@ def test_a_restore_needs_no_room_for_the_holes_that_it_keeps(mount, folder, new_
     for _ in range(20):
         insist(shard, "INSERT INTO old SELECT repeat(md5(n::text), 30) FROM generate_series(1, 5000) n")
     shard.run("backup", "create")
-    shard.run("restore-point", "full")
+    eventually("there is room", lambda: shard.run("restore-point", "full", check=False).returncode == 0)
     shard.sql("DROP TABLE old")
     eventually("its pages are holes", lambda: (data / "pages/000000.pages").stat().st_blocks * 512 < 30 * MIB)
     saved = shard.saved()

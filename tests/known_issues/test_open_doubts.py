@@ -73,6 +73,7 @@ def test_the_original_elects_after_a_copy_has_changed_its_members(new_shard, run
     copy.run("cluster", "up")
     copy.run("pause")
     copy.run("switchover")
+    copy.await_state("n1", "standby")
     standbys = copy.standbys()
     for name in standbys:
         copy.run("cluster", "stop", name)

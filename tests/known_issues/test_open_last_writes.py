@@ -12,9 +12,8 @@ def test_a_single_node_notices_that_its_whole_machine_went_back(lone_node, run_d
     lone_node.sql(TABLE)
     lone_node.await_archive()
     marks = {file: file.read_bytes() for file in run_dir.glob("*.mark")}
-    lone_node.snapshot("n1", "older")
     conninfo = lone_node.conninfo()
-    with repository_away(lone_node):
+    with repository_away(lone_node, "older"):
         paid = sql(conninfo, "INSERT INTO payments DEFAULT VALUES RETURNING id")
         crash(lone_node, "n1")
     for file in run_dir.iterdir():

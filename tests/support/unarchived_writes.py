@@ -17,9 +17,12 @@ def crash(shard, *names):
 
 
 @contextlib.contextmanager
-def repository_away(shard):
+def repository_away(shard, copy_of_n1=None):
+    """The copy is made once it is away, or the archive could get log of clean-up that the copy lacks."""
     shard.await_archive()
     (shard.dir / "repo").rename(shard.dir / "away")
+    if copy_of_n1:
+        shard.snapshot("n1", copy_of_n1)
     yield
     (shard.dir / "away").rename(shard.dir / "repo")
 
