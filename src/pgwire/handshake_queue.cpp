@@ -1,22 +1,30 @@
 #include "pgwire/handshake_queue.h"
 
-#include "runtime/task.h"
+#include <utility>
 
 namespace tideline::pgwire {
+namespace {
 
-// The turn passes on only once its holder has got a worker, behind the requests that were waiting there. So
-// at most one handshake waits for a worker, and handshakes go as fast as the workers have time for them.
+// On a busy node each task waits tens of milliseconds for its worker. If every turn lasted that long, the
+// whole node would take only a few dozen logins a second, and a pool would time out while it fills.
+constexpr Duration kLongestTurn = 2ms;
+
+}  // namespace
+
+// The turn passes on once its holder has got a worker, behind the requests that were waiting there. So
+// handshakes go as fast as the workers have time for them, but at least one begins in each kLongestTurn.
 void HandshakeQueue::await_turn() {
-  const Promise<bool> turn;
+  const Turn turn;
   MutexLock lock(mutex_);
-  turns_.push_back(turn);
-  turns_.front().keep(true);
+  const std::optional<Turn> previous = std::exchange(newest_, turn);
   lock.unlock();
-  (void)turn.get();
-  yield_task();
-  lock.lock();
-  turns_.pop_front();
-  if (!turns_.empty()) turns_.front().keep(true);
+  if (previous) {
+    (void)previous->began.get();
+    (void)previous->has_worker.wait_until(now() + kLongestTurn);
+  }
+  turn.began.keep(true);
+  await_worker_();
+  turn.has_worker.keep(true);
 }
 
 }  // namespace tideline::pgwire

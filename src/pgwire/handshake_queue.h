@@ -1,8 +1,10 @@
 #pragma once
 
-#include <deque>
+#include <functional>
+#include <optional>
 
 #include "runtime/promise.h"
+#include "runtime/task.h"
 
 namespace tideline::pgwire {
 
@@ -11,13 +13,23 @@ namespace tideline::pgwire {
 // Thread-safe.
 class HandshakeQueue {
  public:
+  // `await_worker` returns once the requests that were waiting for the caller's worker have had it.
+  explicit HandshakeQueue(std::function<void()> await_worker = yield_task)
+      : await_worker_(std::move(await_worker)) {}
+
   // Returns when the caller may compute its handshake, which it must do before it next waits. No turn is held
   // across a wait for a client, so a slow client delays nobody.
   void await_turn();
 
  private:
+  struct Turn {
+    Promise<bool> began;
+    Promise<bool> has_worker;
+  };
+
+  const std::function<void()> await_worker_;
   Mutex mutex_;
-  std::deque<Promise<bool>> turns_ GUARDED_BY(mutex_);  // The first is the caller that has the turn.
+  std::optional<Turn> newest_ GUARDED_BY(mutex_);
 };
 
 }  // namespace tideline::pgwire
