@@ -44,7 +44,8 @@ RejoinOutlook RejoinPace::outlook_of(Rejoin& rejoin, const Returner& standby, In
     rejoin.demand = std::max(rejoin.demand, rejoin.log.average);
     const double floor = std::max(rejoin.demand * rule_.floor_share, intake * kLeastShareOfIntake);
     const double soonest = elapsed + seconds_to_close(gap, intake, std::min(floor, rejoin.demand));
-    outlook.late = soonest > deadline;
+    // The load may have fallen below the floor, as when an operator has heeded this warning.
+    outlook.late = elapsed + seconds_to_close(gap, intake, std::min(floor, rejoin.log.average)) > deadline;
     const double time = deadline * kAim - elapsed;
     const double rate = time > 0 ? std::max(intake - gap / time, floor) : floor;
     // Clients must not pay without end for a standby that is simply too slow.

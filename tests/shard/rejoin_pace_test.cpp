@@ -97,6 +97,14 @@ TEST_F(Rejoining, OneThatTheFloorCannotHelpSoonHoldsNothingBackAndIsCalledLate) 
   EXPECT_FALSE(last_.left);
 }
 
+TEST_F(Rejoining, OneIsNoLongerCalledLateOnceALowerLoadLetsItMeetTheDeadline) {
+  intake_ = steady(155);
+  offered_ = [](Duration time) { return (time < 40s ? 300 : 10) * kMB; };
+  EXPECT_TRUE(run(20'000 * kMB, 120s).was_late);
+  EXPECT_LT(120s + last_.left.value_or(1h), kDeadline);
+  EXPECT_FALSE(last_.late);
+}
+
 TEST_F(Rejoining, OneThatStopsReleasesTheClients) {
   intake_ = [](Duration time) { return time < 100s ? 280 * kMB : 0; };
   EXPECT_LT(run(3000 * kMB).held, 100s);
