@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from harness import free_ports
 
 from tests.cluster.test_salvage_doubts import start
@@ -35,6 +36,35 @@ def test_salvage_finds_or_doubts_a_row_that_was_linked_after_the_moment(new_shar
         assert doubt in salvage_after(shard, schema, steps), steps
 
 
+WALLETS = "CREATE TABLE wallets (id int PRIMARY KEY, account int REFERENCES accounts ON DELETE CASCADE);"
+TO_WALLETS = "ALTER TABLE april ADD wallet int REFERENCES wallets ON DELETE CASCADE;"
+TO_NEW_WALLET = "INSERT INTO wallets VALUES (7, 1); UPDATE april SET wallet = 7 WHERE id = 2;"
+DROP_KEY = "ALTER TABLE april DROP CONSTRAINT april_payer_fkey;"
+INDIRECT_LINKS = {
+    "through a new row": (WALLETS + TO_WALLETS, TO_NEW_WALLET, "other rows"),
+    "through a new row and a new column": (WALLETS, TO_WALLETS + TO_NEW_WALLET, "on new columns"),
+    "by a key that now cascades": (KEY.format("SET NULL"), DROP_KEY + CASCADE + RELINK, "other rows"),
+    "by a key that now clears": (
+        CASCADE + "DELETE FROM april WHERE id = 1;",
+        DROP_KEY + KEY.format("SET NULL") + RELINK,
+        "other links",
+    ),
+    "by a value that passed to the lost row": (
+        "ALTER TABLE accounts ADD code int UNIQUE; UPDATE accounts SET code = id;"
+        "DELETE FROM april WHERE id = 1;",
+        "UPDATE accounts SET code = NULL; UPDATE accounts SET code = 2 WHERE id = 1;"
+        + CASCADE.replace("accounts", "accounts (code)"),
+        "other rows",
+    ),
+}
+
+
+@pytest.mark.parametrize("way", INDIRECT_LINKS)
+def test_so_it_does_if_the_row_was_linked(new_shard, way):
+    schema, steps, doubt = INDIRECT_LINKS[way]
+    assert doubt in salvage_after(start(new_shard), schema, steps + DELETE)
+
+
 def test_so_it_does_without_a_window_and_after_a_rewrite(lone_node, new_shard, tmp_path):
     copy = ("--work-dir", tmp_path, "--port", free_ports())
     assert "other rows" in salvage_after(lone_node, CASCADE, RELINK + DELETE, "accounts", *copy)
@@ -56,9 +86,9 @@ def test_other_writes_to_a_referring_table_leave_no_doubt(new_shard):
     )
 
 
-def doubts_before_commit(shard, mistake, *later):
+def doubts_before_commit(shard, mistake, *later, schema=CASCADE):
     shard.sql(f"DROP SCHEMA IF EXISTS salvaged CASCADE; DROP TABLE IF EXISTS april, accounts; {TABLES}")
-    shard.sql(f"INSERT INTO accounts VALUES (5); {CASCADE}")
+    shard.sql(f"INSERT INTO accounts VALUES (5); {schema}")
     shard.sql(mistake)
     shard.await_archive()
     commit = shard.json("log", "--table", "accounts", "--limit", 1)[0]["lsn"]
@@ -76,6 +106,15 @@ def test_after_a_named_commit_only_what_a_later_deletion_may_have_taken_is_a_dou
     assert "other rows" in doubts_before_commit(shard, RELINK + DELETE)
     second = ("UPDATE april SET payer = 5 WHERE id = 2", "DELETE FROM accounts WHERE id = 5")
     assert "other rows" in doubts_before_commit(shard, DELETE, *second)
+
+
+def test_a_named_commit_settles_no_doubt_about_a_later_cascade_through_a_new_row(new_shard):
+    later = (
+        "INSERT INTO wallets VALUES (7, 5); UPDATE april SET wallet = 7; DELETE FROM accounts WHERE id = 5"
+    )
+    assert "lost rows of wallets" in doubts_before_commit(
+        start(new_shard), DELETE, later, schema=WALLETS + TO_WALLETS
+    )
 
 
 def test_a_narrow_search_does_not_read_all_of_a_large_referring_table(new_shard):

@@ -8,10 +8,14 @@
 namespace tideline::cli {
 
 Result<std::string> LaterLinks::doubt_of(const FoundRows& child, const TableShape::ForeignKey& key,
-                                         const FoundRows& parent, bool has_versions) {
+                                         const FoundRows& parent,
+                                         const std::vector<const FoundRows*>& origins, bool has_versions) {
   Span span{child, key, parent, has_versions, &present_, child.table};
   Finding finding = TRY(search(span));
-  if (finding == Finding::kUnexplained && TRY(went_in_named_commit(parent))) {
+  bool ends_at_commit = finding == Finding::kUnexplained;
+  for (const FoundRows* origin : origins)
+    ends_at_commit = ends_at_commit && TRY(went_in_named_commit(*origin));
+  if (ends_at_commit) {
     span.later = after_commit_.value_or(nullptr);
     span.table = TRY(TableMatch::read(past_, *span.later, key.table, search_.same_history));
     span.has_versions = has_versions && span.table.now;
@@ -96,11 +100,13 @@ Result<bool> LaterLinks::explains_clearing(const Span& span, const TextRows& key
 }
 
 // Linking a row anew takes an update, and clearing that link a second. The node that holds the past can count
-// them, but not in the file that a rewrite has made since.
+// them, but not in the file that a rewrite has made since. Nor does counting help unless the link names a
+// primary key, since any other value may have passed to a lost row.
 Result<TextRows> LaterLinks::suspects_among(const Span& span, const TextRows& keys) {
   TextRows suspects = TRY(not_found_(span.child, keys));
   const TableShape& table = span.table.then;
   if (suspects.empty() || !search_.past_is_held || span.table.files_gone() > 0 ||
+      !std::ranges::is_permutation(span.key.referred, span.parent.table.then.key) ||
       table.find(&TableShape::Column::name, "tideline_later_updates") != nullptr ||
       !TRY(understands(past_, "SELECT t.tideline_later_updates FROM " + table.name + " t LIMIT 0")))
     return suspects;

@@ -21,8 +21,10 @@ class LaterLinks {
       : past_(past), present_(present), search_(search), not_found_(std::move(not_found)) {}
 
   // Once the search has ended. Gives a sentence, or nothing. The child must have a primary key.
+  // `origins` are the tables with lost rows whose cascades reach the parent, which may be one of them.
   [[nodiscard]] Result<std::string> doubt_of(const FoundRows& child, const TableShape::ForeignKey& key,
-                                             const FoundRows& parent, bool has_versions);
+                                             const FoundRows& parent,
+                                             const std::vector<const FoundRows*>& origins, bool has_versions);
 
  private:
   enum class Finding : std::uint8_t { kNothing, kUnexplained, kTooLarge };

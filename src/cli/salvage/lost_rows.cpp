@@ -38,12 +38,14 @@ class LostRows {
       pending_.push_back({&first, rows});
     }
     while (!pending_.empty()) TRY(step());
+    for (const auto& [parent, origins] : TRY(reached_by_cascades())) TRY(doubt_later_links(*parent, origins));
     for (auto& [table, place] : places_) {
       if (!place.searched && !emptied_.contains(&place)) continue;
       TRY(drop_settled_doubts(place));
       TRY(suspect_changed_keys(place));
-      TRY(doubt_unfollowed_keys(place));
-      TRY(doubt_later_links(place));
+      // A TRUNCATE cascades even from a table that has no rows.
+      if (place.lost.rows + place.back.rows + place.unlinked.rows > 0 || emptied_.contains(&place))
+        TRY(doubt_unfollowed_keys(place));
       for (const TableShape::ForeignKey& key : place.table.then.links) TRY(place_of(key.parent));
       if (TRY(TableMatch::read(past_, present_, table, search_.same_history)) != place.table)
         return fail(ErrorCode::kConflict, "{} was altered meanwhile; try again", place.table.then.name);
@@ -57,6 +59,7 @@ class LostRows {
  private:
   using Link = FoundRows::Link;
   using Kind = SalvagedTable FoundRows::*;
+  using Origins = std::vector<const FoundRows*>;  // The tables with lost rows whose cascades reach a table.
   // Rows of the past that may be lost.
   struct Suspects {
     FoundRows* place;
@@ -97,10 +100,22 @@ class LostRows {
         return key && std::tie(old.table, old.columns, old.referred) ==
                           std::tie(key->table, key->columns, key->referred);
       };
-      if (key && std::ranges::none_of(keys, same_link)) keys.push_back(*key);
-      if (!key) TRY(note_unfollowed(parent, today.table));
+      if (!key) {
+        TRY(note_unfollowed(parent, today.table));
+      } else if (const auto old = std::ranges::find_if(keys, same_link); old == keys.end()) {
+        keys.push_back(*key);
+      } else if (std::tie(old->cascades, old->cleared) != std::tie(key->cascades, key->cleared)) {
+        changed_actions_[&parent].push_back(*key);
+      }
     }
     return &keys;
+  }
+
+  // A key whose ON DELETE has changed comes twice, since either form may have acted.
+  Result<std::vector<TableShape::ForeignKey>> actions_on(const FoundRows& parent) {
+    std::vector<TableShape::ForeignKey> keys = *TRY(referrers_of(parent));
+    std::ranges::copy(changed_actions_[&parent], std::back_inserter(keys));
+    return keys;
   }
 
   // A table that was attached since has its parent's keys, but the past shows its rows only under its own
@@ -114,10 +129,7 @@ class LostRows {
     return keys;
   }
 
-  // A TRUNCATE cascades even from a table that has no rows.
   Result<> doubt_unfollowed_keys(const FoundRows& parent) {
-    if (parent.lost.rows + parent.back.rows + parent.unlinked.rows == 0 && !emptied_.contains(&parent))
-      return {};
     TRY(note_passing_keys(parent));
     for (const std::string& name : unfollowed_[&parent]) {
       found_.doubts.insert(
@@ -460,15 +472,36 @@ class LostRows {
     return keys;
   }
 
-  Result<> doubt_later_links(const FoundRows& parent) {
-    if (parent.lost.rows + parent.back.rows == 0) return {};
-    for (const TableShape::ForeignKey& key : *TRY(referrers_of(parent))) {
+  // A cascade may pass through rows that are newer than the target, and so through a table that shows no
+  // loss.
+  Result<std::map<const FoundRows*, Origins>> reached_by_cascades() {
+    std::map<const FoundRows*, Origins> origins;
+    for (const FoundRows& origin : std::views::values(places_)) {
+      if (origin.lost.rows + origin.back.rows == 0) continue;
+      std::vector reached{&origin};
+      for (std::size_t next = 0; next < reached.size(); ++next) {
+        origins[reached[next]].push_back(&origin);
+        for (const TableShape::ForeignKey& key : TRY(actions_on(*reached[next]))) {
+          const FoundRows* const child = TRY(place_of(key.table));
+          if (key.cascades && std::ranges::count(reached, child) == 0) reached.push_back(child);
+        }
+      }
+    }
+    return origins;
+  }
+
+  Result<> doubt_later_links(const FoundRows& parent, const Origins& origins) {
+    const bool shows_loss = std::ranges::count(origins, &parent) > 0;
+    if (!shows_loss) TRY(doubt_unfollowed_keys(parent));
+    for (const TableShape::ForeignKey& key : TRY(actions_on(parent))) {
+      if (!shows_loss && !key.cascades && key.cleared.empty()) continue;
       const FoundRows& child = *TRY(place_of(key.table));
       const TableShape& table = child.table.then;
       if (table.key.empty()) {
         TRY(note_keyless(table.name, table.name + " t"));
       } else if (!key.cleared.empty() || !searched_whole_.contains(&child)) {
-        const std::string doubt = TRY(later_links_.doubt_of(child, key, parent, versioned_.contains(&child)));
+        const std::string doubt =
+            TRY(later_links_.doubt_of(child, key, parent, origins, versioned_.contains(&child)));
         if (!doubt.empty()) found_.doubts.insert(doubt);
       }
     }
@@ -541,6 +574,7 @@ class LostRows {
   std::set<const FoundRows*> searched_whole_;
   LaterLinks later_links_{past_, present_, search_, std::bind_front(&LostRows::not_found, this)};
   std::map<const FoundRows*, std::vector<TableShape::ForeignKey>> referrers_;
+  std::map<const FoundRows*, std::vector<TableShape::ForeignKey>> changed_actions_;  // In today's form.
   std::map<const FoundRows*, std::set<std::string>> unfollowed_;  // The old tables that new keys lead to.
   std::map<const FoundRows*, std::set<TextRow>>
       alike_;  // Those that a link has led to, as links may form a ring.

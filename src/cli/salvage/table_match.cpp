@@ -188,6 +188,7 @@ std::optional<TableShape::ForeignKey> TableMatch::in_old_names(const TableShape:
       parent.comparable(key.referred).empty())
     return std::nullopt;
   for (const auto& [column, value] : today.cleared) key.cleared[old_names_of(*this, {column})[0]] = value;
+  key.cascades = today.cascades;
   return key;
 }
 

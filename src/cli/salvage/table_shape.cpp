@@ -96,7 +96,8 @@ Result<std::vector<TableShape::ForeignKey>> read_foreign_keys(SqlConnection& ses
   const TextRows parts = TRY(session.run(fmt::format(
       R"(SELECT place, conrelid, confrelid, quote_ident(a.attname), quote_ident(referred.attname),
            CASE WHEN confdelsetcols IS NULL OR a.attnum = ANY (confdelsetcols)
-             THEN CASE confdeltype WHEN 'n' THEN 'NULL' WHEN 'd' THEN {} END END, confupdtype NOT IN ('a', 'r')
+             THEN CASE confdeltype WHEN 'n' THEN 'NULL' WHEN 'd' THEN {} END END, confupdtype NOT IN ('a', 'r'),
+           confdeltype = 'c'
          FROM pg_constraint c CROSS JOIN generate_series(1, 32) AS place
          JOIN pg_attribute a ON a.attrelid = conrelid AND a.attnum = conkey[place]
          JOIN pg_type y ON y.oid = a.atttypid
@@ -106,8 +107,12 @@ Result<std::vector<TableShape::ForeignKey>> read_foreign_keys(SqlConnection& ses
       kDefault, end, comma_list(tables))));
   std::vector<TableShape::ForeignKey> keys;
   for (const TextRow& part : parts) {
-    if (part[0] == "1")
-      keys.push_back({.table = part[1], .parent = part[2], .follows_updates = part[6] == "t"});
+    if (part[0] == "1") {
+      keys.push_back({.table = part[1],
+                      .parent = part[2],
+                      .follows_updates = part[6] == "t",
+                      .cascades = part[7] == "t"});
+    }
     keys.back().columns.push_back(part[3]);
     keys.back().referred.push_back(part[4]);
     if (!part[5].empty()) keys.back().cleared[part[3]] = part[5];

@@ -39,6 +39,7 @@ struct TableShape {
     // What deleting the referred row leaves in columns. If none, that deletes this row too, or is refused.
     std::map<std::string, std::string> cleared;
     bool follows_updates = false;  // Those of the referred columns change this row.
+    bool cascades = false;         // Deleting the referred row deletes this one.
     bool operator==(const ForeignKey&) const = default;
   };
 
