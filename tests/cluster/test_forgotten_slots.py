@@ -1,7 +1,9 @@
 """A slot whose creation is given up stays, as lost."""
 
+import pytest
 from harness import STEADY, eventually, free_ports
 from test_slots import PUBLISHED, assert_lost_and_replaceable, create_slot
+from unarchived_writes import go_back_without_the_repository, take_snapshots
 
 SLOTS = "SELECT slot_name, invalidation_reason FROM pg_replication_slots"
 
@@ -23,6 +25,26 @@ def test_a_slot_outlasts_an_accepted_loss_of_its_creation(new_shard, monkeypatch
     shard.primary()
     assert eventually("it shows", lambda: shard.sql(SLOTS)) == [("s", "history_changed")]
     assert_lost_and_replaceable(shard)
+
+
+@pytest.mark.parametrize(("restarts_before", "restarts_after"), [(1, 0), (2, 0), (1, 1)])
+def test_so_it_does_if_its_timelines_number_is_used_again(lone_node, restarts_before, restarts_after):
+    def restart(times):
+        for _ in range(times):
+            lone_node.run("cluster", "stop", "n1")
+            lone_node.run("cluster", "start", "n1")
+            lone_node.primary()
+
+    lone_node.sql(PUBLISHED)
+    take_snapshots(lone_node)
+    restart(restarts_before)
+    create_slot(lone_node)
+    go_back_without_the_repository(lone_node)
+    restart(restarts_after)
+    (lone_node.dir / "repo").unlink()
+    (lone_node.dir / "away").rename(lone_node.dir / "repo")
+    create_slot(lone_node, "other")  # This waits for a pulse.
+    assert ("s", "history_changed") in lone_node.sql(SLOTS)
 
 
 def test_a_restored_shard_has_the_younger_slots_as_lost(lone_node, new_shard):

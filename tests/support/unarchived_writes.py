@@ -1,7 +1,9 @@
 """Crashes that leave a saved write on the nodes alone."""
 
 import contextlib
+import os
 import re
+import shutil
 from pathlib import Path
 
 from harness import eventually, sql
@@ -25,6 +27,30 @@ def repository_away(shard, copy_of_n1=None):
         shard.snapshot("n1", copy_of_n1)
     yield
     (shard.dir / "away").rename(shard.dir / "repo")
+
+
+def take_snapshots(lone_node):
+    for name in ("n1", "etcd"):
+        lone_node.snapshot(name, f"{name}.older")
+
+
+def go_back_without_the_repository(lone_node):
+    """To take_snapshots(), and accepts the loss. Nothing then knows the later timelines' numbers."""
+    crash(lone_node, "n1")
+    lone_node.kill("etcd")
+    lone_node.run("cluster", "stop", "etcd")
+    for name in ("n1", "etcd"):
+        shutil.rmtree(lone_node.dir / name)
+        (lone_node.dir / f"{name}.older").rename(lone_node.dir / name)
+    for mark in Path(os.environ["TIDELINE_MARK_DIR"]).iterdir():
+        mark.unlink()
+    (lone_node.dir / "repo").rename(lone_node.dir / "away")
+    (lone_node.dir / "repo").touch()  # A node that has not seen its archive would otherwise begin a new one.
+    lone_node.run("cluster", "start", "etcd")
+    lone_node.run("cluster", "start", "n1", check=False)
+    accept = ("failover", "--accept-data-loss", "--without-repository")
+    eventually("the loss is accepted", lambda: lone_node.run(*accept, check=False).returncode == 0)
+    lone_node.primary()
 
 
 def write_without_n3_and_crash(shard, *statements):

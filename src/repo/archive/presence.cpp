@@ -9,6 +9,29 @@
 #include "runtime/either_stop.h"
 
 namespace tideline::repo {
+namespace {
+
+// A loss that was accepted without the repository uses timelines' numbers again. So only the history tells an
+// earlier primary from one whose log was given up, and whose slots must show as lost.
+SlotNames slots_left_for(const History& history, std::uint64_t last_loss, const std::vector<Pulse>& pulses) {
+  std::vector<Pulse> ancestors;
+  std::set<std::string> given_up;
+  for (const Pulse& pulse : pulses) {
+    if (!pulse.admitted || descends(pulse.history, history.newest())) continue;
+    if (descends(history, pulse.timeline())) {
+      ancestors.push_back(pulse);
+    } else {
+      given_up.insert(pulse.slots.present.begin(), pulse.slots.present.end());
+      given_up.insert(pulse.slots.before_loss.begin(), pulse.slots.before_loss.end());
+    }
+  }
+  SlotNames names = inherited_slots(ancestors, history.newest().number, last_loss);
+  // A primary since the loss has taken those names over already.
+  if (ancestors.empty() || ancestors.back().timeline().number < last_loss) names.before_loss.merge(given_up);
+  return names;
+}
+
+}  // namespace
 
 Presence::Presence(std::shared_ptr<Repository> repository, Primary primary)
     : repository_(std::move(repository)),
@@ -181,7 +204,7 @@ Result<Timeline> Presence::look_at_others(const std::stop_token& stop) {
   std::map<Timeline, Watched> watching;
   const std::vector<Pulse> pulses = TRY(read_pulses(*repository_, stop));
   if (!knows_slots_ && pulse_.count == 0)
-    pulse_.slots = inherited_slots(pulses, pulse_.timeline().number, primary_.last_loss);
+    pulse_.slots = slots_left_for(primary_.history, primary_.last_loss, pulses);
   // What held this look up, such as an outage of the repository, may have held up the others' pulses too.
   const Instant looked_at = now();
   watched_for_ += std::min(looked_at - std::exchange(last_look_, looked_at), primary_.interval);
