@@ -1,14 +1,12 @@
 """A shard that publishes uses positions again after a rollback or a loss, but not after a failover."""
 
 import contextlib
-import os
-import shutil
-from pathlib import Path
+import re
 
 import psycopg
 import pytest
 from harness import STEADY, Payments, eventually, running_release
-from unarchived_writes import crash
+from unarchived_writes import go_back_without_the_repository, take_snapshots
 
 from tests.cluster.test_subscriptions import PAID, catch_up, subscribe
 
@@ -119,8 +117,7 @@ def test_a_slot_of_a_timeline_whose_number_was_used_before_stops_it(new_shard, r
     with running_release(release) if release else contextlib.nullcontext():
         subscriber = new_shard("subscriber").up(standbys=0)
     follow(subscriber, publisher)
-    for name in ("n1", "etcd"):
-        publisher.snapshot(name, f"{name}.older")
+    take_snapshots(publisher)
     restart(publisher)
     write_unpublished_log(publisher, 1024)
     publisher.sql(PAY.format(1))
@@ -128,25 +125,38 @@ def test_a_slot_of_a_timeline_whose_number_was_used_before_stops_it(new_shard, r
     followed, timeline = publisher.saved(), publisher.status()["timeline"]
     restart(subscriber)
 
-    crash(publisher, "n1")
-    publisher.kill("etcd")
-    publisher.run("cluster", "stop", "etcd")
-    for name in ("n1", "etcd"):
-        shutil.rmtree(publisher.dir / name)
-        (publisher.dir / f"{name}.older").rename(publisher.dir / name)
-    for mark in Path(os.environ["TIDELINE_MARK_DIR"]).iterdir():
-        mark.unlink()
-    shutil.rmtree(publisher.dir / "repo")
-    publisher.run("cluster", "start", "etcd")
-    publisher.run("cluster", "start", "n1", check=False)
-    accept = ("failover", "--accept-data-loss", "--without-repository")
-    eventually("the loss is accepted", lambda: publisher.run(*accept, check=False).returncode == 0)
-    publisher.primary()
+    go_back_without_the_repository(publisher)
+    (publisher.dir / "repo").unlink()
     publisher.run("backup", "init")
     assert publisher.status()["timeline"] == timeline
     replace_slot(publisher, followed)
     assert "the one that was followed" in (error_once_enabled(subscriber) or "")
     assert subscriber.sql(PAID) == [(1, 1)]
+
+
+def test_one_that_the_last_release_made_after_a_loss_keeps_its_rows_by_the_hint(new_shard):
+    publisher = new_shard("publisher").up(standbys=0)
+    take_snapshots(publisher)
+    go_back_without_the_repository(publisher)
+    (publisher.dir / "repo").unlink()
+    publisher.run("backup", "init")
+    with running_release("0.6.0"):
+        subscriber = new_shard("subscriber").up(standbys=0)
+    follow(subscriber, publisher)
+    publisher.sql(PAY.format(1))
+    pause(subscriber, publisher)
+    restart(subscriber)
+    publisher.sql(PAY.format(3))
+    hint = re.search(r"SET (\(.*?\)) before .* slot to (\S+),", error_once_enabled(subscriber))
+    assert hint
+
+    subscriber.sql(f"ALTER SUBSCRIPTION s SET {hint[1]}")
+    subscriber.sql("DROP SUBSCRIPTION s")
+    publisher.sql(f"SELECT pg_replication_slot_advance('s', '{hint[2]}')")
+    subscriber.sql(f"""CREATE SUBSCRIPTION s CONNECTION '{publisher.conninfo()}' PUBLICATION feed
+        WITH (slot_name = 's', create_slot = false, copy_data = false)""")
+    catch_up(subscriber.conninfo(), publisher.conninfo())
+    assert subscriber.sql(PAID) == [(1, 1), (3, 1)]
 
 
 def test_so_it_does_if_the_slot_was_created_through_a_standby_that_lags(lone_node, new_shard):

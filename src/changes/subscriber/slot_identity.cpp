@@ -47,8 +47,10 @@ void require_followed_by_number(const ShardSlot& slot, const sql::PublisherPosit
                  "an earlier release did not record whether this shard followed it before that",
                  slot.name)
       .with_hint(fmt::format(
-          "{} If you know that it was created after the publisher's last loss, you may keep the slot and the "
-          "rows: advance the slot to {}, and subscribe with create_slot = false and copy_data = false.",
+          "{} If you know that it was created after the publisher's last loss, and all its tables are "
+          "copied, "
+          "you may keep the slot and the rows. Then SET (slot_name = NONE) before you drop it, advance the "
+          "slot to {}, and subscribe with that slot_name, create_slot = false and copy_data = false.",
           kCopyAnew, stream.position));
 }
 
