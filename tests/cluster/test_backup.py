@@ -166,18 +166,23 @@ def test_an_absent_repository_stalls_nothing_and_loses_nothing(new_shard, shard)
     payments.check(restored(new_shard, shard).conninfo())
 
 
-def test_a_young_shard_that_restarts_without_its_repository_begins_no_other(new_shard, lone_node, run_dir):
+@pytest.mark.parametrize("reboots", [False, True])
+def test_a_young_shard_that_restarts_without_its_repository_begins_no_other(
+    new_shard, lone_node, run_dir, reboots
+):
     shard = lone_node
     fill(shard, 10)
     shard.run("backup", "create")
     eventually("the node has noted its archive", (shard.dir / "n1/archive-begun").exists)
     shard.kill("n1")
-    shutil.rmtree(run_dir)  # As after a reboot.
+    if reboots:
+        shutil.rmtree(run_dir)
     repo, messages = shard.dir / "repo", shard.dir / "n1.log"
     repo.rename(shard.dir / "away")
     shard.run("cluster", "start", "n1")
-    eventually("it waits", lambda: "waiting for the repository" in shard.reason("n1"))
-    shard.run("failover", "--accept-data-loss", "--without-repository")
+    if reboots:
+        eventually("it waits", lambda: "waiting for the repository" in shard.reason("n1"))
+        shard.run("failover", "--accept-data-loss", "--without-repository")
     shard.await_state("n1", "primary")
     shard.sql("DELETE FROM filler WHERE id > 3")
     eventually("the archiver has looked", lambda: repo.exists() or "archive.stuck" in messages.read_text())

@@ -7,7 +7,6 @@ from typing import NamedTuple
 from harness import connect, eventually
 from small_values import on_small_disk
 
-PATIENCE_S = 8
 PAGE = 8192
 NODE = 2  # A kind of page.
 
@@ -78,4 +77,4 @@ def test_a_deleted_key_leaves_the_backups_of_a_full_disk(mount, folder, new_shar
         eventually("clean-up meets the full disk", lambda: not is_backed_up(last))
     (folder / "disk/other").unlink()
     eventually("the rows are cleaned up", lambda: not is_backed_up(last))
-    eventually("the fence is gone", lambda: not is_backed_up(first), PATIENCE_S)
+    eventually("the fence is gone", lambda: not is_backed_up(first))

@@ -118,6 +118,7 @@ def test_a_deleted_key_leaves_the_backups_of_a_tall_tree(new_shard):
 
     def is_backed_up():
         folder = shard.dir / "repo/backups" / shard.json("backup", "create")["id"]
+        shard.run("backup", "expire", "--keep", 1, "--grace", "0s")  # Or a long wait would fill the disk.
         return any(b"-CARD-z" in piece.read_bytes() for piece in folder.glob("pages/*"))
 
     shard.sql("CREATE TABLE cards (number text PRIMARY KEY)")
@@ -126,4 +127,4 @@ def test_a_deleted_key_leaves_the_backups_of_a_tall_tree(new_shard):
         "FROM generate_series(1, 5000) n, (VALUES ('a'), ('z')) kinds (kind)"
     )
     shard.sql("DELETE FROM cards WHERE number LIKE '%z'")
-    eventually("it is gone", lambda: not is_backed_up(), patience_s=10)
+    eventually("it is gone", lambda: not is_backed_up())

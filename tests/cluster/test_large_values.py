@@ -137,9 +137,11 @@ def test_values_of_0_4_0_give_their_pages_back_once_they_are_replaced(sample):
         shard.run("backup", "create", "--from", "n2", "--checkpoint-spread", "1ms")
 
     shard = sample("0.4.0", recipe, standbys=2, settings=SETTINGS).start()
+    files = [shard.dir / node / "pages/000000.pages" for node in ("n1", "n2")]
     audit_everywhere(shard, 0)
+    assert max(map(hole_bytes, files)) <= ROWS * 4096
     shard.sql(REPLACE.format("id % 2 = 0"))
     audit_everywhere(shard, ROWS // 2)
     shard.sql(REPLACE.format("true"))
-    eventually("they are holes", lambda: hole_bytes(shard.dir / "n2/pages/000000.pages") > ROWS * 4096)
+    eventually("they are holes", lambda: min(map(hole_bytes, files)) > ROWS * 4096)
     audit_everywhere(shard, ROWS * 3 // 2)

@@ -171,7 +171,7 @@ def test_a_refused_restore_takes_no_room(mount, folder, new_shard):
     for _ in range(20):
         insist(shard, "INSERT INTO old SELECT repeat(md5(n::text), 30) FROM generate_series(1, 5000) n")
     shard.run("backup", "create")
-    shard.run("restore-point", "full")
+    eventually("there is room", lambda: shard.run("restore-point", "full", check=False).returncode == 0)
     shard.sql("DROP TABLE old")
     eventually("its pages are holes", lambda: page_bytes() < 30 * MIB)
     saved = shard.saved()

@@ -41,6 +41,7 @@ TEST(ATinyShareOfFrames, AdmitsFewerWriters) {
       written = fail(inserted.error());
   }
   EXPECT_TRUE(failed_for(ErrorCause::kNodeBusy, written));
+  EXPECT_TRUE(written.error().message.starts_with("too many transactions")) << "the frames ran out first";
   EXPECT_LT(writers.size(), next.storage.cache->capacity_pages() / 9);
 }
 
