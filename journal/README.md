@@ -159,7 +159,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 |---|---|
 | [The torture run](torture.md) | The design of an independent checker, and its runs up to 0.3.0 |
 | [Taking the features out](taking-the-features-out.md) | What 0.6.0 kept of the work after 0.5.0, and which entries describe code that is out |
-| [Changed tests](changed-tests-0.6.0.md) | Whether each test that changed for 0.6.0 is as strict as before |
+| Changed tests of [0.6.0](changed-tests-0.6.0.md) and [0.7.0](changed-tests-0.7.0.md) | Whether each test that changed is as strict as before |
 | [What the fixes of 0.6.0 cost](cost-of-0.6.0.md) | The drill and failovers, in turn with 0.5.0 |
 | [Checks of 0.6.0](checks-0.6.0.md) | The scripts of the known bugs, and the tests that failed on the way |
 | The promises of [the core](promises-of-the-core.md), [SQL](promises-of-sql.md) and [backups](promises-of-backups.md) | Where the manual promised too little or contradicted itself, and each outcome |
