@@ -200,6 +200,29 @@ def test_the_way_back_stays_open_until_every_member_runs_this_release(new_shard)
         shard.sql("SELECT 1", node="n1")
 
 
+def test_the_last_old_node_learns_of_its_removal_before_the_level_rises(new_shard):
+    with running_release(LAST_RELEASE):
+        shard = new_shard().up(settings=[STEADY])
+    for name in ("n2", "n1"):
+        restart(shard, name)
+    if shard.primary() == "n3":
+        shard.run("switchover", "--to", "n2")
+        shard.run("status", "--wait", "90s")
+    removed = shard.conninfo("n3")
+    assert sql(removed, "SELECT 1") == [(1,)]
+
+    # With `--dir`, the command would stop its process too.
+    harness.Shard("--config", shard.dir / "n2.toml").run("node", "remove", "n3")
+    await_new_level(shard)
+
+    def refuses():
+        with suppress(psycopg.OperationalError):
+            return not sql(removed, "SELECT 1")
+        return True
+
+    eventually("the removed node refuses clients", refuses)
+
+
 def test_the_first_new_primary_finishes_an_upgrade_from_0_4_0(sample):
     """Until then the last release holds features back, and would again whenever it leads."""
     schema = "CREATE TABLE payments (id int); CREATE ROLE migrator"
