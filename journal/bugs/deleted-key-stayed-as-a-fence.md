@@ -32,4 +32,8 @@ A fence also stayed if that split found the disk full, since the failure was swa
 And it stayed if it spanned over seven levels, since a record held 16 pages. One now holds 72, which is enough for any tree, and a fence that shrinks logs little of each.
 The tests are `test_a_deleted_key_leaves_the_backups_of_a_full_disk` and `test_a_deleted_key_leaves_the_backups_of_a_tall_tree`.
 
-**Still open.** Postponed leaves are kept in memory, 4,096 at most, so a restart forgets them. The background page check cannot make up for that as it is: a leaf names its tree's serial number, but not its root.
+## A restart while a leaf waits
+
+Postponed leaves are kept in memory, 4,096 at most, so a restart forgot them. The background page check cannot make up for that: a leaf names its tree's serial number, but not its root.
+Storing the leaves would take room, which is what they wait for. So the meta page's unused part names only their trees, up to 880 of them. A primary that finds a tree there, or that had too many leaves, searches all its leaves, 64 in a round.
+Earlier releases leave those bytes alone, so this needs no feature level. The tests are `ErasedKeys.LeaveTheFencesThoughARestartComesWhileTheirLeavesWait` and `LeaveTheFencesThoughTooManyLeavesWait`.

@@ -29,6 +29,7 @@ Cleaner::Cleaner(Database::Parts& database, Primary& primary, const Meta& meta)
       logged_settled_(meta.settled),
       logged_decided_(meta.first_undecided()),
       sweeper_(*primary.space, primary.lanes->recent()),
+      untidy_trees_(database.cache, sweeper_.remover()),
       space_return_(*primary.space) {
   if (!database.options.background_clean_up) return;
   thread_ = start_task("cleaner", [this](const std::stop_token& stop) { run_in_background(stop); });
@@ -93,7 +94,8 @@ Result<bool> Cleaner::run_round() {
     if (lane.settling.at != lane.end) first_unsettled = std::min(first_unsettled, lane.settling.first_left());
     if (lane.deciding.at != lane.end) first_undecided = std::min(first_undecided, lane.deciding.first_left());
   }
-  TRY(sweeper_.leave_leaf());
+  TRY(sweeper_.remover().leave_leaf());
+  TRY(untidy_trees_.note());
   TRY(announce(first_unsettled, first_undecided));
   TRY(free_spent_pages());
   TRY(followed);
@@ -104,7 +106,11 @@ Result<bool> Cleaner::run_round() {
 // An attempt may wait long for a repository, so after two failures it is made only now and then.
 Result<> Cleaner::tidy_postponed_leaves() {
   if (now() < next_tidying_) return {};
-  const Result<> done = sweeper_.finish();
+  const Result<> done = [&]() -> Result<> {
+    TRY(sweeper_.remover().finish());
+    if (!has_backlog_ && TRY(untidy_trees_.search())) progressed_ = true;
+    return {};
+  }();
   if (std::exchange(tidying_failed_, !done) && !done) next_tidying_ = now() + kTidyingPause;
   return done;
 }
@@ -241,7 +247,7 @@ Result<> Cleaner::free_if_due(const Progress& progress, const RecordBatch::Entry
     to_free_.push_back({entry.at.offset, serial_of(tree), record.page});
     return {};
   }
-  TRY(sweeper_.leave_leaf());
+  TRY(sweeper_.remover().leave_leaf());
   primary_.sequences.forget(tree);
   return Tree(database_.cache, tree).destroy(*primary_.space);
 }

@@ -11,6 +11,7 @@
 #include "txn/database.h"
 #include "txn/meta.h"
 #include "txn/sweeper.h"
+#include "txn/untidy_trees.h"
 
 namespace tideline::txn {
 
@@ -103,6 +104,7 @@ class Cleaner {
   std::vector<PageToFree> to_free_;
   RecordBatch batch_;
   RowSweeper sweeper_;
+  UntidyTrees untidy_trees_;
   bool tidying_failed_ = false;
   Instant next_tidying_;
   SpaceReturn space_return_;

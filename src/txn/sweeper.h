@@ -21,9 +21,7 @@ class RowSweeper {
   // `horizon` must have been logged. A leaf that is visited also loses the tombstones of all writers below
   // `ended`, which must have committed behind the horizon.
   [[nodiscard]] Result<> sweep(Lsn horizon, TransactionId settled, TransactionId ended);
-  // As RowRemover's.
-  [[nodiscard]] Result<> leave_leaf() { return remover_.leave_leaf(); }
-  [[nodiscard]] Result<> finish() { return remover_.finish(); }
+  [[nodiscard]] RowRemover& remover() { return remover_; }
 
  private:
   struct Chore {

@@ -39,9 +39,18 @@ Result<> RowRemover::leave_leaf() {
   untidy_ = false;
   if (!lacks_room(done)) unreported_ = done;
   UntidyLeaf leaf{tree_, removed_key_, low_fence_};
-  if (postponed_.size() < kMostPostponed && std::ranges::count(postponed_, leaf) == 0)
+  if (postponed_.size() == kMostPostponed) {
+    forgotten_trees_.insert(tree_);
+  } else if (std::ranges::count(postponed_, leaf) == 0) {
     postponed_.push_back(std::move(leaf));
+  }
   return {};
+}
+
+std::set<TreeId> RowRemover::postponed_trees() const {
+  std::set<TreeId> trees;
+  for (const UntidyLeaf& leaf : postponed_) trees.insert(leaf.tree);
+  return trees;
 }
 
 Result<> RowRemover::finish() {

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <deque>
+#include <set>
+#include <utility>
 
 #include "tree/tree.h"
 #include "txn/versions.h"
@@ -32,6 +34,9 @@ class RowRemover {
   // Tidies the last leaf, and gives the failure for which one was postponed meanwhile. Without one, it tidies
   // those that were postponed earlier. After a failure, the next call tries again.
   [[nodiscard]] Result<> finish();
+  [[nodiscard]] std::set<TreeId> postponed_trees() const;
+  // Those with a leaf that was not postponed, since too many were already.
+  [[nodiscard]] std::set<TreeId> take_forgotten_trees() { return std::exchange(forgotten_trees_, {}); }
 
  private:
   struct UntidyLeaf {
@@ -67,6 +72,7 @@ class RowRemover {
   Bytes removed_key_;  // One of that leaf's.
   Bytes low_fence_;    // That leaf's. A split may part it from that key.
   std::deque<UntidyLeaf> postponed_;
+  std::set<TreeId> forgotten_trees_;
   Result<> unreported_;  // Why one was postponed since the last finish().
   Bytes record_;
   Bytes stored_;

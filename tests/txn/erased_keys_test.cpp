@@ -1,7 +1,7 @@
 // A key that parts two leaves is erased, and something comes between that and the move of the fence.
 #include "runtime/fault.h"
 #include "txn/fixture.h"
-#include "txn/undo.h"
+#include "txn/untidy_trees.h"
 
 namespace tideline::txn {
 namespace {
@@ -28,6 +28,16 @@ class ErasedKeys : public TransactionTest {
     }
     return found;
   }
+
+// What stays is too little to fill a leaf.
+static std::vector<Bytes> most_keys(std::size_t from, std::size_t until) {
+  std::vector<Bytes> keys;
+  for (std::size_t row = from; row < until; ++row) {
+    if (row % 10 != 0) keys.push_back(key_of(row, 'a'));
+    keys.push_back(key_of(row, 'z'));
+  }
+  return keys;
+}
 
   void erase(RowRemover& remover, ByteView key) const {
     must(remover.edit_leaf(table, key, [&](NodeEditor& leaf) { leaf.erase(leaf.find(key).value()); }));
@@ -140,6 +150,49 @@ TEST_F(ErasedKeys, HaveTheirLeavesMergedOnceTheNeighboursCanBeRead) {
   }
   node.clean_up();
   EXPECT_EQ(node.used_pages(), 1);
+}
+
+Result<> no_room() { return fail(ErrorCode::kDiskFull, "the disk is full"); }
+
+TEST_F(ErasedKeys, LeaveTheFencesThoughARestartComesWhileTheirLeavesWait) {
+  {
+    Client client(node);
+    fill(client, "az");
+    client.commit();
+    for (const Bytes& key : most_keys(0, 1000)) must(client.erase(table, key));
+    client.commit();
+  }
+  {
+    const ArmedFault failing("tree.merge.before_read", no_room);
+    node.clean_up();
+    ASSERT_FALSE(fences().empty());
+    node.restart();
+  }
+  node.clean_up();
+  EXPECT_EQ(fences(), std::vector<Bytes>());
+}
+
+TEST_F(ErasedKeys, LeaveTheFencesThoughTooManyLeavesWait) {
+  Client client(node);
+  fill(client, "az");
+  client.commit();
+  RowRemover remover(space());
+  UntidyTrees untidy(*node.storage.cache, remover);
+  {
+    const ArmedFault failing("tree.merge.before_read", no_room);
+    for (const Bytes& key : most_keys(0, 200)) erase(remover, key);
+    for (int visit = 0; visit < 4096; ++visit) {
+      must(remover.edit_leaf(table, key_of(0, 'a') + std::to_string(visit), [](NodeEditor&) {}));
+      must(remover.leave_leaf());
+    }
+    for (const Bytes& key : most_keys(200, 1000)) erase(remover, key);
+    must(remover.leave_leaf());
+  }
+  must(remover.finish());
+  ASSERT_FALSE(fences().empty());
+  must(untidy.note());
+  while (must(untidy.search())) continue;
+  EXPECT_EQ(fences(), std::vector<Bytes>());
 }
 
 }  // namespace
