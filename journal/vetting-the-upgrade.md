@@ -30,6 +30,18 @@ These were weighed on paper. Nothing was timed.
 | A finding for a spoiled backup | The next verification would clear it, and the copy to a second repository does not heed findings. A mark in the backup's folder makes it damaged for every reader |
 | Refuse every page whose tear cannot be told from a stale block | A plain power cut under 0.5.0 leaves such pages, and a single node would then need a restore |
 
+## Ways around it
+
+The first version left three ways for wrong pages to pass. All were found by reading.
+
+| Way | Rule |
+|---|---|
+| The primary failed, and a standby was elected that had been held back for its wrong pages | The mark's file says that they differ, and such a node leads only if the loss is accepted. After a rollback, one that has not finished needs an operator too |
+| A spoiled primary vetted the repository before itself, and so passed its own backup | After a rollback, the primary's pages come first |
+| A backup was copied to a second repository that was vetted already, and only then found spoiled | The mark is copied too |
+
+A wrong guess was that an empty node, which has the mark from the start, could copy from a spoiled standby of 0.6.0. The primary's digests decide what a copy takes.
+
 ## Cost
 
 Each standby reads all its pages once before it serves, and the primary reads its own for each of them. That holds for shards that 0.6.0 created too, since a folder does not say which releases have used it.
@@ -38,5 +50,5 @@ A shard that was ever rolled back downloads its backups once, and starts again i
 ## What is left
 
 - A shard of one node has nobody to compare with. For it, the arguments about [lost pages](bugs/page-lost-with-all-its-notes.md#two-runs-for-a-loss-before-the-upgrade) and [stale blocks](bugs/stale-block-passed-for-torn-after-a-restart.md#what-is-left-has-no-fix) stand.
-- An election prefers nodes that serve, but may still choose one that is not vetted yet. Writes would otherwise stop for the length of a comparison.
-- A repository whose shard is never upgraded is never vetted.
+- A primary serves while it compares, and in a shard that was never rolled back, so may a newly elected one. Only a disk's fault can have spoiled either. Writes would otherwise stop in every upgrade, for the length of a comparison.
+- A repository whose shard is never upgraded is never vetted. Once the log of the lost changes has expired, nothing in it tells a spoiled backup from a sound one.

@@ -8,15 +8,27 @@ namespace {
 
 constexpr Format kFormat{"TLVETTED", 1};
 
-}  // namespace
+struct Note {
+  std::uint64_t count;
+  std::uint8_t next_differ;
+};
 
-std::uint64_t pages_vetted(const Path& data_dir) {
+Note read_note(const Path& data_dir) {
   const Bytes stored = read_file(data_dir / data_folder::kPagesVetted).value_or(Bytes());
-  return Decoder(kFormat.open(stored).value_or(ByteView())).get<std::uint64_t>();
+  Decoder in(kFormat.open(stored).value_or(ByteView()));
+  return {in.get<std::uint64_t>(), in.get<std::uint8_t>()};
 }
 
-Result<> note_pages_vetted(const Path& data_dir, std::uint64_t count) {
-  return replace_file(data_dir / data_folder::kPagesVetted, kFormat.seal(bytes_of(count)));
+}  // namespace
+
+std::uint64_t pages_vetted(const Path& data_dir) { return read_note(data_dir).count; }
+
+bool next_pages_differ(const Path& data_dir) { return read_note(data_dir).next_differ != 0; }
+
+Result<> note_pages_vetted(const Path& data_dir, std::uint64_t count, bool next_differ) {
+  Bytes note;
+  Encoder(note).put(count).put(static_cast<std::uint8_t>(next_differ));
+  return replace_file(data_dir / data_folder::kPagesVetted, kFormat.seal(note));
 }
 
 }  // namespace tideline

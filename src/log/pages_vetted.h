@@ -13,6 +13,9 @@ inline constexpr std::uint64_t kAllPages = std::numeric_limits<std::uint64_t>::m
 
 // The pages below this number are vetted. Zero if the file is lost or damaged, which only repeats the work.
 [[nodiscard]] std::uint64_t pages_vetted(const Path& data_dir);
-[[nodiscard]] Result<> note_pages_vetted(const Path& data_dir, std::uint64_t count = kAllPages);
+// Whether the comparison stopped there because the next pages differ from the primary's.
+[[nodiscard]] bool next_pages_differ(const Path& data_dir);
+[[nodiscard]] Result<> note_pages_vetted(const Path& data_dir, std::uint64_t count = kAllPages,
+                                         bool next_differ = false);
 
 }  // namespace tideline

@@ -5,9 +5,8 @@ import os
 import shutil
 
 from control_file import begin_log_at_redo, forget_version_digests
-from harness import STEADY, eventually, position, tideline
-from test_pins_and_marks import complete
-from test_second_repository import secret
+from harness import STEADY, eventually, position, running_release, tideline
+from test_second_repository import await_second, complete, secret
 from test_wrong_standby import falsify
 
 PAGE = 8192
@@ -69,18 +68,67 @@ def test_a_page_that_was_lost_with_its_version_is_mended_before_the_standby_serv
     assert shard.sql(BALANCE, node="n2") == [(150,)]
 
 
-def test_two_standbys_that_lack_a_change_do_not_outvote_the_primary(new_shard):
+def with_both_standbys_held_back(new_shard):
     shard = new_shard().up(settings=[STEADY, "page_check_interval=0s"])
     lose_a_write_without_trace(shard, "n2", "n3")
     for node in ("n2", "n3"):
         tideline("cluster", "start", node, "--dir", shard.dir, check=False)
     for node in ("n2", "n3"):
         eventually("it is held back", lambda node=node: f"resync {node}" in shard.reason(node))
+    return shard
+
+
+def test_two_standbys_that_lack_a_change_do_not_outvote_the_primary(new_shard):
+    shard = with_both_standbys_held_back(new_shard)
     assert "no node serves" in shard.refusal("switchover")
     shard.sql("CREATE TABLE saved_meanwhile (id int)")
     for node in ("n2", "n3"):
         shard.run("resync", node)
         assert shard.sql(BALANCE, node=node) == [(150,)]
+
+
+def await_refusal_to_lead(shard, advice):
+    def is_settled():
+        assert not shard.status()["primary"]
+        return all(advice in shard.reason(node) for node in ("n2", "n3"))
+
+    eventually("both standbys decline", is_settled)
+
+
+def test_a_standby_whose_pages_differ_is_not_elected(new_shard):
+    shard = with_both_standbys_held_back(new_shard)
+    shard.sql("CREATE TABLE saved_meanwhile (id int)")
+    shard.kill("n1")
+    eventually("it is gone", lambda: shard.node("n1")["state"] == "down")
+    await_refusal_to_lead(shard, "pages differed")
+    assert "pages differed" in shard.refusal("failover", "--to", "n2", "--yes")
+    shard.run("cluster", "start", "n1", check=False)
+    assert shard.primary() == "n1"
+    assert shard.sql(BALANCE) == [(150,)]
+
+
+def test_after_a_rollback_only_an_operator_elects_a_standby_that_is_not_compared_yet(new_shard):
+    shard = new_shard().up(settings=[STEADY])
+    open_account(shard)
+    shard.run("restore-point", "good")
+    shard.sql("UPDATE account SET balance = 0")
+    shard.run("rollback", "--to-name", "good", "--yes")
+    shard.run("status", "--wait", "90s")
+    if shard.primary() != "n1":
+        shard.run("switchover", "--to", "n1")
+    for node in ("n2", "n3"):
+        shard.run("cluster", "stop", node)
+        (shard.dir / node / "pages-vetted").unlink()
+        shard.run("cluster", "start", node, env={"TIDELINE_FAULTS": "vetting.step=fail"}, check=False)
+    for node in ("n2", "n3"):
+        eventually("it compares", lambda node=node: "comparing its pages" in shard.reason(node))
+    shard.sql("UPDATE account SET balance = 150")
+    shard.kill("n1")
+    eventually("it is gone", lambda: shard.node("n1")["state"] == "down")
+    await_refusal_to_lead(shard, "failover --to")
+    shard.run("failover", "--to", "n2", "--yes")
+    shard.await_state("n2", "primary")
+    assert shard.sql(BALANCE, node="n2") == [(150,)]
 
 
 def test_a_primary_with_a_stale_block_gives_way_and_is_mended(new_shard):
@@ -138,6 +186,30 @@ def test_neither_a_spoiled_standby_nor_its_backup_gives_a_wrong_balance(sample, 
     shard.run("backup", "create")
     shard.run("backup", "expire", "--keep", 1, "--grace", "0s")
     assert not (shard.dir / "repo/backups" / spoiled).exists()
+
+
+def test_a_spoiled_primary_does_not_vouch_for_its_own_backup(sample):
+    stored = sample("0.5.0", miss_a_rollback, standbys=2, settings=[STEADY, "redo_time=1s"])
+    sound, spoiled = stored.noted
+    shard = stored.install()
+    with running_release("0.6.0"):
+        shard.run("cluster", "up")
+        shard.run("switchover", "--to", "n3")
+        assert shard.sql(BALANCE) == [(100,)]
+        shard.down()
+    shard.run("cluster", "up", env={"TIDELINE_FAULTS": "vetting.step=sleep:4000@1"}, check=False)
+    await_vetted_repository(shard)
+    assert sound in complete(shard)
+    assert spoiled not in complete(shard)
+
+
+def test_a_backup_that_is_found_spoiled_after_its_copy_is_set_aside_in_the_second_too(new_shard, folder):
+    shard = new_shard().up(standbys=0, settings=[f"second_repo={folder / 'second'}"])
+    spoiled = shard.json("backup", "create")["id"]
+    await_second(shard)
+    (shard.dir / "repo/backups" / spoiled / "spoiled").touch()
+    sound = shard.json("backup", "create")["id"]
+    eventually("only the sound one is left", lambda: complete(shard, "--second") == [sound])
 
 
 def test_a_folder_that_is_not_vetted_gives_a_restore_no_pages(lone_node):

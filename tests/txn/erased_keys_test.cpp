@@ -29,15 +29,15 @@ class ErasedKeys : public TransactionTest {
     return found;
   }
 
-// What stays is too little to fill a leaf.
-static std::vector<Bytes> most_keys(std::size_t from, std::size_t until) {
-  std::vector<Bytes> keys;
-  for (std::size_t row = from; row < until; ++row) {
-    if (row % 10 != 0) keys.push_back(key_of(row, 'a'));
-    keys.push_back(key_of(row, 'z'));
+  // What stays is too little to fill a leaf.
+  static std::vector<Bytes> most_keys(std::size_t from, std::size_t until) {
+    std::vector<Bytes> keys;
+    for (std::size_t row = from; row < until; ++row) {
+      if (row % 10 != 0) keys.push_back(key_of(row, 'a'));
+      keys.push_back(key_of(row, 'z'));
+    }
+    return keys;
   }
-  return keys;
-}
 
   void erase(RowRemover& remover, ByteView key) const {
     must(remover.edit_leaf(table, key, [&](NodeEditor& leaf) { leaf.erase(leaf.find(key).value()); }));

@@ -1,6 +1,7 @@
 #include "node/archiving/repository_vetting.h"
 
 #include "base/logging.h"
+#include "log/pages_vetted.h"
 #include "repo/upkeep/vetting.h"
 #include "runtime/backoff.h"
 #include "runtime/either_stop.h"
@@ -24,9 +25,12 @@ Task start_repository_vetting(Links& links, Service& service, WhichRepo which) {
       const ShardRecord record = *links.records.known();
       // Until then a node of an earlier release may add to it.
       if (record.level < FeatureLevel::kRelease7) continue;
+      const bool was_rolled_back = record.last_rollback() != 0;
+      // If this node lacks the same changes as a backup, that backup would pass for good.
+      if (was_rolled_back && pages_vetted(links.config.data_dir) != kAllPages) continue;
       const Result<> vetted =
-          repo::vet_repository(*links.repo.one(which), instance->cache().source(),
-                               record.last_rollback() != 0, EitherStop(stop, instance.recalled()).token());
+          repo::vet_repository(*links.repo.one(which), instance->cache().source(), was_rolled_back,
+                               EitherStop(stop, instance.recalled()).token());
       if (vetted) return;
       pause = retry.next();
       if (pause > kSlowestRetry / 2) report_warning("repository.unvetted", "{}", vetted.error().message);

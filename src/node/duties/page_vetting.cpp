@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "log/pages_vetted.h"
+#include "runtime/fault.h"
 
 namespace tideline {
 namespace {
@@ -16,6 +17,24 @@ bool needs_vetting(const Storage& storage) {
   return pages_vetted(storage.control().data_dir()) != kAllPages && !storage.control().state().lacks_pages();
 }
 
+// The recorded primary's pages are what clients have seen, and what the others are compared with. A standby
+// that nothing speaks against is no more in doubt than that, unless it may have missed a rollback.
+Result<> require_pages_fit_to_lead(const Storage& storage, const ShardRecord& record, const std::string& self,
+                                   Mandate mandate) {
+  if (self == record.primary || mandate == Mandate::kAcceptDataLoss || !needs_vetting(storage)) return {};
+  if (next_pages_differ(storage.control().data_dir())) {
+    return fail(ErrorCode::kUnavailable,
+                "{} may lack saved writes, since its pages differed from the primary's. Start {}, or let "
+                "another node lead; if none can, run `tideline failover --accept-data-loss`",
+                self, record.primary);
+  }
+  if (mandate != Mandate::kNone || record.last_rollback() == 0) return {};
+  return fail(ErrorCode::kUnavailable,
+              "waiting for another node to lead, since its pages have not been compared after the upgrade. "
+              "If it missed no rollback by 0.5.0, run `tideline failover --to {}`",
+              self);
+}
+
 Result<std::optional<PageVerdict>> vet_pages(Links& links, Instance& instance,
                                              const std::function<void(int percent)>& on_progress,
                                              const std::stop_token& stop) {
@@ -24,6 +43,7 @@ Result<std::optional<PageVerdict>> vet_pages(Links& links, Instance& instance,
   Instant noted_at = now();
   for (std::uint64_t done = pages_vetted(folder); done < count; done += kStepsAtOnce * kStepPages) {
     on_progress(static_cast<int>(100 * done / count));
+    TRY(fault_point("vetting.step"));
     std::array<PageVerdict, kStepsAtOnce> verdicts;
     const std::size_t steps = std::min(kStepsAtOnce, (count - done - 1) / kStepPages + 1);
     TRY(parallel_for("page-vetting", steps, steps, [&](std::size_t step) -> Result<> {
@@ -35,7 +55,7 @@ Result<std::optional<PageVerdict>> vet_pages(Links& links, Instance& instance,
     const auto wrong =
         std::ranges::find_if(verdicts, [](const PageVerdict& each) { return !each.finding.empty(); });
     if (wrong != verdicts.end() || now() > noted_at + kNoteGap) {
-      (void)note_pages_vetted(folder, done);
+      (void)note_pages_vetted(folder, done, wrong != verdicts.end());
       noted_at = now();
     }
     if (wrong != verdicts.end()) return std::move(*wrong);

@@ -13,6 +13,10 @@ namespace tideline {
 // False while pages are absent: those come from a backup.
 [[nodiscard]] bool needs_vetting(const Storage& storage);
 
+// Refuses an election to a standby that may answer from wrong pages. Only one that does not serve can.
+[[nodiscard]] Result<> require_pages_fit_to_lead(const Storage& storage, const ShardRecord& record,
+                                                 const std::string& self, Mandate mandate);
+
 // Carries on where the last call ended. Stops at the first pages that are wrong on this node, and gives their
 // verdict. The instance must offer its pages to peers.
 [[nodiscard]] Result<std::optional<PageVerdict>> vet_pages(

@@ -7,6 +7,7 @@
 #include "node/common/waiting.h"
 #include "node/config/repo_settings.h"
 #include "node/duties/mending.h"
+#include "node/duties/page_vetting.h"
 #include "node/parts/missing_volume.h"
 #include "node/roles/follower.h"
 #include "node/roles/handover.h"
@@ -97,6 +98,9 @@ class Driver {
 
   Result<role::Event> perform(const role::Stand& stand) {
     TRY(storage_.await_flush(stand.flushed_by - now()));
+    if (!standing_.view().serving())
+      TRY(require_pages_fit_to_lead(storage_, stand.record, config_.name,
+                                    turn_.order ? turn_.order->mandate() : Mandate::kNone));
     if (turn_.order && turn_.order->mandate() == Mandate::kHandOver) TRY(confirm_offer(stand.record));
     return fail(stand_for_election(stand).error());
   }

@@ -8,6 +8,7 @@
 #include "repo/archive/landmarks.h"
 #include "repo/archive/refill.h"
 #include "repo/backup/kept_marks.h"
+#include "repo/backup/manifest.h"
 #include "repo/restore/abandoned.h"
 #include "repo/restore/pin.h"
 #include "repo/restore/reader_lease.h"
@@ -274,8 +275,18 @@ class Round {
       const BackupInfo* twin = twin_of(backup);
       if (backup.kept_by_hand && twin != nullptr && !twin->kept_by_hand)
         TRY(store_mark(*target_, KeptMark::kByHand, *twin, stop_));
+      if (backup.damaged && twin != nullptr) TRY(copy_spoiled_mark(backup.id));
     }
     return {};
+  }
+
+  // The copy may have arrived after the target was vetted, and before the source's vetting came to it.
+  Result<> copy_spoiled_mark(const std::string& id) const {
+    const BackupFolder folder(source_, id, stop_);
+    if (!TRY(folder.contents()).is_spoiled) return {};
+    const Result<> stored = target_->put(folder.key(BackupFolder::kSpoiled),
+                                         fmt::format("so says its original in {}", source_.url()), stop_);
+    return !stored && stored.error().code == ErrorCode::kExists ? Result<>() : stored;
   }
 
   Repository& source_;
