@@ -6,7 +6,8 @@ Their ledger was also a quarter of the size that matters, and their archive fill
 ## The figures
 
 All are of 597764ff, from a plain build, on a virtual machine with 32 cores of an AMD EPYC, 128 GiB and one virtual disk with ext4. Nothing else ran on it,
-and its memory had been written to once beforehand. Each column is one run, in their order. There were no other runs at these sizes. Every check passed in each.
+and its memory had been written to once beforehand. Each column is one run, in their order. There were no other runs at these sizes.
+Every check passed at full size and in the drill. The last two tables come from a second such machine, and **four of their six runs did not end well**, as is said below each.
 
 ### Full size
 
@@ -50,6 +51,53 @@ and its memory had been written to once beforehand. Each column is one run, in t
 | Least free memory, GiB | 25 | 25 | 25 |
 
 n1 led until it was killed, in each run. [Where the time goes](where-the-time-goes.md) divides these phases up.
+
+### Rows
+
+`bench/rig.py rows --account`: 8 million accounts, which are 6.7 GB of aged rows. 128 clients run flat out, without receipts.
+
+| | First | Second | Third |
+|---|--:|--:|--:|
+| Loading, s | 65 | 66 | 67 |
+| **A sixteenth cached** (about 416 MiB): a second | **20,758** | **14,040** | **17,700** |
+| p50; p99, ms | 49; 72 | 67; 203 | 56; 92 |
+| **The primary's transfers; KB** | **5.13; 44.0** | **5.13; 44.1** | **5.61; 48.4** |
+| Its µs; the standby's `own_kb` | 144; 8.0 | 169; 8.1 | 190; 8.1 |
+| **A thirty-second cached** (197 MiB): a second | **15,485** | **15,881** | **15,565** |
+| p50; p99, ms | 67; 101 | 66; 97 | 67; 97 |
+| **The primary's transfers; KB** | **6.31; 53.0** | **6.31; 53.0** | **6.32; 53.1** |
+| Its µs; the standby's `own_kb` | 175; 15.5 | 167; 15.5 | 174; 16.1 |
+| The last checks | Cut off | Passed, in 202 s | Passed, in 216 s |
+
+**None of these has a `disk_carries`.** They ran under a limit of 620 s, which was a wrong guess: the checks take over three minutes with so small a cache, and a whole run needs about twelve.
+The limit ended the first in its last checks, and the others in `fio`. The runs below took turns with them on the same disk, and got 0.47 to 0.59.
+In the third, the cleaner was still reading during the first count, and the data shrank from 7.4 GB to 6.7 afterwards. That is probably the end of the clean-up after loading.
+
+### Full size, with the standby on the disk
+
+`bench/rig.py full-size --on-disk standby --account`. The primary is in memory. The standby is synchronous, so its disk sets the rate: sessions wait for it for three quarters of their time.
+
+| | First | Second | Third |
+|---|--:|--:|--:|
+| `disk_carries` | 0.50 | 0.47 | 0.59 |
+| The first 45 s, flat out; the next 15 s | 18,175; 31,234 | 31,462; 51,387 | 36,820; 31,328 |
+| **With 40,000 offered** | **31,119** | **39,973** | **36,694** |
+| Its worst and best 5 s, thousands; p99, s | 19; 55; 11 | 31; 68; 9 | 26; 70; 6 |
+| **The standby's KB; transfers** | **20.8; 0.20** | **21.7; 0.25** | **20.1; 0.23** |
+| The rate while it takes a backup | 41,405 | 36,371 | 38,809 |
+| That backup's MB/s, of the 300 allowed | 117 | 133 | 87 |
+| The standby's worst delay, s | **13.6** | 0.25 | 0.94 |
+| Room on the disk afterwards, GB | 56.9 | 48.1 | 48.5 |
+| Processor time that the host withheld, % | 9.3 | 0.5 | 0.6 |
+| Outcome | **Failed** | Passed | Passed |
+
+In the first, the books balanced, but `tideline compare` was cut short: it could not read at a position that a node had not applied. The rig had started it while the standby was about 12 s behind.
+It did not wait for the standby first, as it should. So that run's pages were not compared. The standby counted as limping for half the time, and writes are not held back for such a one.
+
+### Ten minutes
+
+Only a small shard has run that long: 1,000 payments a second for 600 s. Of 4.9 GB of archived log, 170 MB were in memory at the end, as after the first minute. Runs took another 195 MB, and go on growing.
+At peak they would come to about 8 GB in ten minutes.
 
 ## Keeping the primary on the disk
 

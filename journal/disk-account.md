@@ -37,6 +37,45 @@ The log is synced once for 170 payments, in writes of about 900 KB. A payment al
 
 Removing item 3 altogether would leave 0.55 transfers, but 24 KB. So 18 KB cannot be reached unless collecting costs half as much too.
 
+## A standby at full size
+
+With the primary in memory and the standby on the disk, at 31,000 to 40,000 a second. Each cell has KB and transfers for a payment. The merger works on one table for a long time, so the runs differ.
+
+| Cause | First run | Second | Third |
+|---|--:|--:|--:|
+| The log | **8.23**; 0.010 | **8.23**; 0.008 | **8.22**; 0.008 |
+| Collecting kept log: reads | **4.75**; 0.106 | **5.79**; 0.151 | **4.86**; 0.142 |
+| Its writes | 1.75; 0.002 | 2.12; 0.002 | 1.77; 0.002 |
+| Leaves of `entries` | 1.11; 0.016 | 2.11; 0.023 | 2.09; 0.023 |
+| Leaves of `transfers` | 1.36; 0.006 | 2.02; 0.008 | 1.94; 0.008 |
+| Leaves of `accounts` | 2.31; 0.011 | 0.16; 0.002 | Under 0.1 |
+| Patches | 0.59; 0.001 | 0.57; 0.001 | 0.58; 0.001 |
+| Page versions and their journal | 0.36; 0.003 | 0.35; 0.003 | 0.34; 0.003 |
+| Leaves of `receipts` | 0.11; 0.011 | 0.12; 0.012 | 0.11; 0.011 |
+| **All, by the trace** | **20.8; 0.19** | **21.6; 0.23** | **20.1; 0.22** |
+
+The merger keeps the same three tables for 4.3 KB and 0.03 transfers, where the primary needs 12.9 and 1.56. Its transfers are of 110 to 250 KB.
+The collector is cheaper here because it was behind: the node ended with 48 to 57 GB, against the primary's 41. Even so it makes 60% of the standby's transfers.
+
+## The primary with aged rows
+
+Without receipts, so with no kept log. KB and transfers for a payment, in the second of [three runs](baseline-0.6.0.md#rows). Writes are the evictor's.
+
+| Cause | A sixteenth cached | A thirty-second |
+|---|--:|--:|
+| Reads of `entries` | 11.7; 1.43 | 12.4; 1.52 |
+| Reads of `accounts` | 11.3; 1.38 | 12.3; 1.50 |
+| Reads of `transfers` | 8.0; 0.97 | 7.9; 0.97 |
+| Writes of `transfers` | 4.1; 0.47 | 7.4; 0.88 |
+| Writes of `entries` | 4.0; 0.46 | 6.4; 0.76 |
+| Writes of `accounts` | 2.5; 0.29 | 4.4; 0.52 |
+| The log | 1.05; 0.02 | 1.18; 0.05 |
+| Patches and page versions | 0.73; 0.004 | 0.65; 0.004 |
+| All else | 0.7; 0.08 | 0.5; 0.06 |
+| **All, by the trace** | **44.1; 5.11** | **53.1; 6.26** |
+
+The two tables that are only inserted into take two thirds of the transfers. Sessions wait for reads for about four fifths of their time.
+
 ## Method
 
 ```sh
