@@ -124,8 +124,10 @@ class OneDisk(Rig):
         self.result["room_gb"] = round(tools.bytes_in_files(self.data_dir(self.disk_node or "n1")) / 1e9, 1)
         self.ended = time.time()
         with ThreadPoolExecutor() as pool:
-            same, account = pool.submit(self.same_pages), pool.submit(self.account)
-            self.loads[-1].stop()
+            stopped, account = pool.submit(self.loads[-1].stop), pool.submit(self.account)
+            self.await_standbys()  # A comparison gives up on a node that is far behind.
+            same = pool.submit(self.same_pages)
+            stopped.result()
             self.check_books()
             self.result["same_pages"] = same.result()
             account.result()

@@ -92,7 +92,7 @@ In the third, the cleaner was still reading during the first count, and the data
 | Outcome | **Failed** | Passed | Passed |
 
 In the first, the books balanced, but `tideline compare` was cut short: it could not read at a position that a node had not applied. The rig had started it while the standby was about 12 s behind.
-It did not wait for the standby first, as it should. So that run's pages were not compared. The standby counted as limping for half the time, and writes are not held back for such a one.
+So that run's pages were not compared. The rig now waits for the standby first, which has run only at small sizes. The standby counted as limping for half the time, and writes are not held back for such a one.
 
 ### Ten minutes
 
