@@ -1,5 +1,7 @@
 #include "txn/sequences.h"
 
+#include <algorithm>
+#include <iterator>
 #include <shared_mutex>
 
 #include "tree/tree.h"
@@ -7,6 +9,28 @@
 
 namespace tideline::txn {
 namespace {
+
+// The byte after a sequence's number. Earlier releases take all but the first for kCalled.
+enum class Mark : std::uint8_t { kNotCalled, kCalled, kCalledBeyondLeap };
+
+struct StoredState {
+  std::int64_t last = 0;
+  Mark mark = Mark::kNotCalled;
+
+  [[nodiscard]] SequenceState state() const { return {last, mark != Mark::kNotCalled}; }
+  // One that is not called has no room for a mark, and may have been set to anything.
+  [[nodiscard]] bool may_be_beyond_leap(const SequenceRules& rules) const {
+    return mark == Mark::kCalledBeyondLeap || (mark == Mark::kNotCalled && last != rules.start);
+  }
+};
+
+Result<std::optional<StoredState>> read_stored(PageCache& cache, TreeId sequence, Lsn& dependency) {
+  const ReadNode root = TRY(Tree(cache, sequence).find<false>({}));
+  if (root.node().count() == 0) return std::nullopt;
+  dependency = std::max(dependency, root.latch.position());
+  Decoder in(root.node().value(0));
+  return StoredState{in.get<std::int64_t>(), in.get<Mark>()};
+}
 
 std::optional<std::int64_t> value_after(const SequenceState& state, const SequenceRules& rules) {
   if (!state.called) return state.last;
@@ -17,9 +41,11 @@ std::optional<std::int64_t> value_after(const SequenceState& state, const Sequen
   return rules.increment > 0 ? rules.min : rules.max;
 }
 
-Result<Lsn> write_state(PageCache& cache, TreeId sequence, const SequenceState& state, ByteView payload) {
+Result<Lsn> write_state(PageCache& cache, TreeId sequence, const SequenceState& state, ByteView payload,
+                        bool is_beyond_leap) {
+  const Mark called = is_beyond_leap ? Mark::kCalledBeyondLeap : Mark::kCalled;
   Bytes value;
-  Encoder(value).put(state.last).put(static_cast<std::uint8_t>(state.called));
+  Encoder(value).put(state.last).put(state.called ? called : Mark::kNotCalled);
   const WriteNode root = TRY(Tree(cache, sequence).find<true>({}));
   Change change(cache);
   NodeEditor node(change, root.latch);
@@ -45,7 +71,14 @@ void Sequences::forget(TreeId sequence) {
 
 Result<> Sequences::Entry::prepare(PageCache& cache, TreeId sequence, const SequenceRules& its_rules,
                                    bool is_guarded) {
-  if (!state) state = TRY(read_logged(cache, sequence, logged_at)).value_or(SequenceState{its_rules.start});
+  if (!state) {
+    const StoredState found =
+        TRY(read_stored(cache, sequence, logged_at)).value_or(StoredState{its_rules.start});
+    state = found.state();
+    // The last primary may have logged this and then waited. No leap covers it until it is archived.
+    if (is_guarded && found.may_be_beyond_leap(its_rules))
+      archived.emplace(std::nullopt).note_logged(its_rules, found.last, logged_at, Lsn());
+  }
   if (is_guarded && !archived) archived.emplace(state->last);
   return {};
 }
@@ -68,12 +101,12 @@ Result<std::optional<std::int64_t>> Sequences::next(Database::Parts& database, T
       if (!further) break;
       end.last = *further;
     }
-    entry->logged_at =
-        TRY(write_state(cache, sequence, end, payload.encode ? payload.encode(*value, end.last) : Bytes()));
-    if (is_guarded) {
-      entry->archived->note_logged(rules, end.last, entry->logged_at, database.options.archived());
-      if (entry->payload_version != payload.version) entry->archived->forget_leap();
-    }
+    const Lsn archived = database.options.archived();
+    if (is_guarded && entry->payload_version != payload.version) entry->archived->forget_leap();
+    const bool is_beyond_leap = is_guarded && !entry->archived->may_be_inherited(*guard, end.last, archived);
+    entry->logged_at = TRY(write_state(
+        cache, sequence, end, payload.encode ? payload.encode(*value, end.last) : Bytes(), is_beyond_leap));
+    if (is_guarded) entry->archived->note_logged(rules, end.last, entry->logged_at, archived);
     entry->logged_values = count;
     entry->rules = rules;
     entry->payload_version = payload.version;
@@ -89,9 +122,10 @@ Result<std::optional<std::int64_t>> Sequences::next(Database::Parts& database, T
 }
 
 Result<> Sequences::Entry::set(PageCache& cache, TreeId sequence, SequenceState to,
-                               const RangePayload& payload) {
+                               const RangePayload& payload, bool is_beyond_leap) {
   logged_at = TRY(write_state(cache, sequence, to,
-                              payload.encode && to.called ? payload.encode(to.last, to.last) : Bytes()));
+                              payload.encode && to.called ? payload.encode(to.last, to.last) : Bytes(),
+                              is_beyond_leap));
   logged_values = 0;
   state = to;
   return {};
@@ -103,25 +137,63 @@ Result<> Sequences::set(Database::Parts& database, TreeId sequence, SequenceStat
   const std::lock_guard lock(entry->mutex);
   const bool is_guarded = guard != nullptr && guard->rules != nullptr;
   if (is_guarded) TRY(entry->prepare(database.cache, sequence, *guard->rules, true));
-  TRY(entry->set(database.cache, sequence, state, payload));
+  const Lsn archived = database.options.archived();
+  TRY(entry->set(database.cache, sequence, state, payload,
+                 is_guarded && !entry->archived->may_be_inherited(*guard, state.last, archived)));
   dependency = std::max(dependency, entry->logged_at);
   if (!is_guarded) return {};
-  const Lsn archived = database.options.archived();
   entry->archived->note_logged(*guard->rules, state.last, entry->logged_at, archived);
   if (state.called) guard->must_archive = entry->archived->must_archive(*guard, state.last, archived);
   return {};
 }
 
-void Sequences::withhold(TreeId sequence) {
-  const auto entry = entry_of(sequence);
-  const std::lock_guard lock(entry->mutex);
-  entry->archived.emplace(std::nullopt);
+Result<> Sequences::note_change(Database::Parts& database, const Transaction& changer,
+                                const SequenceChange& change) {
+  const SequenceRules& rules = change.rules;
+  const SequenceRules* const earlier_rules = change.earlier_guard.rules;
+  const auto earlier = entry_of(change.earlier_tree);
+  std::optional<std::int64_t> bound;
+  if (earlier_rules != nullptr && (earlier_rules->increment > 0) == (rules.increment > 0)) {
+    const std::lock_guard lock(earlier->mutex);
+    TRY(earlier->prepare(database.cache, change.earlier_tree, *earlier_rules, true));
+    bound = earlier->archived->reach(change.earlier_guard, rules.increment > 0 ? INT64_MAX : INT64_MIN,
+                                     database.options.archived());
+  }
+  const auto entry = entry_of(change.tree);
+  {
+    const std::lock_guard lock(entry->mutex);
+    TRY(entry->prepare(database.cache, change.tree, rules, true));
+  }
+  const std::lock_guard lock(latch_);
+  // A loss undoes all of a transaction's changes together.
+  for (const OpenChange& open : open_changes_) {
+    if (open.changer == &changer && open.entry == earlier) bound = nearer_bound(rules, bound, open.bound);
+  }
+  open_changes_.push_back({&changer, entry, rules, bound});
+  return {};
 }
 
-void withhold_until_archived(Database& database, TreeId sequence) {
+void Sequences::end_changes(Database::Parts& database, const Transaction& changer, Lsn commit) {
+  const auto is_its = [&](const OpenChange& open) { return open.changer == &changer; };
+  std::vector<OpenChange> ended;
+  {
+    const std::lock_guard lock(latch_);
+    std::ranges::copy_if(open_changes_, std::back_inserter(ended), is_its);
+    std::erase_if(open_changes_, is_its);
+  }
+  if (commit == Lsn()) return;
+  for (const OpenChange& change : ended) {
+    const std::lock_guard lock(change.entry->mutex);
+    if (auto& archived = change.entry->archived)
+      archived->note_change(change.rules, change.bound, commit, database.options.archived());
+  }
+}
+
+Result<> keep_within_earlier_leap(Database& database, const Transaction& changer,
+                                  const SequenceChange& change) {
   Primary* const primary = database.parts().primary.load();
   CHECK(primary != nullptr);
-  primary->sequences.withhold(sequence);
+  return primary->sequences.note_change(database.parts(), changer, change);
 }
 
 Result<> Sequences::move(PageCache& cache, TreeId sequence, const SequenceMove& choose,
@@ -131,7 +203,7 @@ Result<> Sequences::move(PageCache& cache, TreeId sequence, const SequenceMove& 
   Lsn logged_at;
   const std::optional<std::int64_t> given =
       choose(entry->state ? entry->state : TRY(read_logged(cache, sequence, logged_at)));
-  return given ? entry->set(cache, sequence, {*given, true}, payload) : Result<>();
+  return given ? entry->set(cache, sequence, {*given, true}, payload, false) : Result<>();
 }
 
 Result<> move_sequence(Database& database, TreeId sequence, const SequenceMove& choose,
@@ -151,11 +223,7 @@ Result<std::optional<SequenceState>> Sequences::read(PageCache& cache, TreeId se
 
 Result<std::optional<SequenceState>> Sequences::read_logged(PageCache& cache, TreeId sequence,
                                                             Lsn& dependency) {
-  const ReadNode root = TRY(Tree(cache, sequence).find<false>({}));
-  if (root.node().count() == 0) return std::nullopt;
-  dependency = std::max(dependency, root.latch.position());
-  Decoder in(root.node().value(0));
-  return SequenceState{in.get<std::int64_t>(), in.get<std::uint8_t>() != 0};
+  return TRY(read_stored(cache, sequence, dependency)).transform(&StoredState::state);
 }
 
 }  // namespace tideline::txn

@@ -20,9 +20,19 @@ using SequenceMove = std::function<std::optional<std::int64_t>(std::optional<Seq
 [[nodiscard]] Result<> move_sequence(Database& database, TreeId sequence, const SequenceMove& choose,
                                      const RangePayload& payload = {});
 
-// For a new tree of an altered sequence, whose leap the archive's catalog would measure otherwise. Its guard
-// then lets no number out before the archive has one that was drawn from this tree.
-void withhold_until_archived(Database& database, TreeId sequence);
+// A sequence as it was before a change of the catalog, and as it is afterwards. The trees may be the same.
+struct SequenceChange {
+  TreeId earlier_tree;
+  LeapGuard earlier_guard;
+  TreeId tree;
+  SequenceRules rules;
+};
+
+// A loss may undo the change, and then leaps by the earlier definition. So from the commit of `changer` until
+// the archive has that, the sequence's guard lets no number out that lies beyond the earlier leap.
+// `changer` must have changed the catalog already.
+[[nodiscard]] Result<> keep_within_earlier_leap(Database& database, const Transaction& changer,
+                                                const SequenceChange& change);
 
 // A sequence's tree holds one entry, without versions: a state that no value given out is past.
 // Each call raises `dependency` to the record that its answer relies on. Thread-safe.
@@ -37,7 +47,10 @@ class Sequences {
                                                          Lsn& dependency);
   [[nodiscard]] Result<> set(Database::Parts& database, TreeId sequence, SequenceState state,
                              const RangePayload& payload, LeapGuard* guard, Lsn& dependency);
-  void withhold(TreeId sequence);
+  [[nodiscard]] Result<> note_change(Database::Parts& database, const Transaction& changer,
+                                     const SequenceChange& change);
+  // Before a transaction that has changed the catalog gives up its locks. `commit` is zero for a rollback.
+  void end_changes(Database::Parts& database, const Transaction& changer, Lsn commit);
   [[nodiscard]] Result<> move(PageCache& cache, TreeId sequence, const SequenceMove& choose,
                               const RangePayload& payload);
   [[nodiscard]] Result<std::optional<SequenceState>> read(PageCache& cache, TreeId sequence, Lsn& dependency);
@@ -58,13 +71,22 @@ class Sequences {
     std::optional<ArchivedNumbers> archived;  // Empty until a guard has asked.
 
     Result<> prepare(PageCache& cache, TreeId sequence, const SequenceRules& its_rules, bool is_guarded);
-    Result<> set(PageCache& cache, TreeId sequence, SequenceState to, const RangePayload& payload);
+    Result<> set(PageCache& cache, TreeId sequence, SequenceState to, const RangePayload& payload,
+                 bool is_beyond_leap);
+  };
+
+  struct OpenChange {
+    const Transaction* changer = nullptr;
+    std::shared_ptr<Entry> entry;
+    SequenceRules rules;
+    std::optional<std::int64_t> bound;
   };
 
   std::shared_ptr<Entry> entry_of(TreeId sequence);
 
   Latch latch_;
   std::unordered_map<TreeId, std::shared_ptr<Entry>> entries_;
+  std::vector<OpenChange> open_changes_;  // The latch guards these too.
 };
 
 }  // namespace tideline::txn

@@ -276,12 +276,18 @@ Result<Lsn> Transaction::commit() {
   if (!state.waiter.transaction_advisory.empty() || !state.waiter.session_advisory.empty())
     state.looked = true;
   const Lsn position = state.lane.has_records() ? state.log_commit() : Lsn();
+  if (changed_catalog())
+    state.database.primary.load()->sequences.end_changes(state.database, *this, position);
   state.end(position);
   state.reader.depend_on(position);
   return dependency();
 }
 
-void Transaction::rollback() { state_->end(RecentCommits::kAborted); }
+void Transaction::rollback() {
+  if (changed_catalog())
+    state_->database.primary.load()->sequences.end_changes(state_->database, *this, Lsn());
+  state_->end(RecentCommits::kAborted);
+}
 
 Savepoint Transaction::savepoint() const { return state_->savepoint(); }
 

@@ -18,12 +18,12 @@ void leave_n3_and_the_archive_behind(Script& script) {
 }
 
 // n1 keeps its disk, and stays off.
-void go_on_with_n3_and_a_new_n2(Script& script) {
+void go_on_with_n3_and_a_new_n2(Script& script, const Names& lost = {"n1", "n2"}) {
   Script::power_off(script.node("n1"));
   Script::put_back(script.node("n2"), {});
   script.set_repository_away(false);
   script.start(script.node("n3"));
-  const auto accept_loss = [](Node& node) { return node.failover(Losses{.members = {"n1", "n2"}}, {}); };
+  const auto accept_loss = [lost](Node& node) { return node.failover(Losses{.members = lost}, {}); };
   script.await("the loss is accepted",
                [&] { return script.command("failover", script.node("n3"), accept_loss).has_value(); });
   script.start(script.node("n2"));
@@ -57,6 +57,54 @@ TEST(Sequences, GiveNoNumberBeyondTheirLeapBeforeItIsArchived) {
   draw_until_it_waits("SELECT max(nextval('s')) FROM generate_series(1, 900)");
   draw_until_it_waits("SELECT setval('s', nextval('s') + 900)");
   draw_until_it_waits("SELECT nextval('s')", "ALTER SEQUENCE s RESTART WITH 500000");
+  draw_until_it_waits("SELECT max(nextval('s')) FROM generate_series(1, 900)",
+                      "ALTER SEQUENCE s NO MAXVALUE");
+}
+
+// The restarted primary finds the sequence wherever the record of a statement that waited has put it.
+void draw_before_and_after_a_restart(const char* first) {
+  SCOPED_TRACE(first);
+  play_script({.zones = {"", "", "", ""}}, [=](Script& script) {
+    script.sql("CREATE SEQUENCE s AS smallint");
+    std::int64_t given = number_in(script.sql("SELECT nextval('s')"));
+    script.await_archive();
+    script.await_health();
+    Script::power_off(script.node("n3"));
+    script.await("n3 saves nothing", [&] { return !script.shard.record().is_sync("n3"); });
+    script.set_repository_away(true);
+    const auto draw = [&](const char* text) {
+      const Result<Client::Rows> rows = Script::try_sql(script.await_primary(), text, kShortWait);
+      if (rows) given = std::max(given, number_in(*rows));
+    };
+    draw(first);
+    script.node("n1").kill(0s);
+    script.await_health();
+    draw("SELECT max(nextval('s')) FROM generate_series(1, 100)");
+
+    Script::power_off(script.node("n1"));
+    Script::power_off(script.node("n4"));
+    go_on_with_n3_and_a_new_n2(script, {"n1", "n2", "n4"});
+    require_next_past(script, given);
+  });
+}
+
+TEST(Sequences, GiveNoNumberBeyondTheirLeapsAfterAChangeOfPrimary) {
+  draw_before_and_after_a_restart("SELECT max(nextval('s')) FROM generate_series(1, 1100)");
+  draw_before_and_after_a_restart("SELECT setval('s', 20000)");
+  draw_before_and_after_a_restart("SELECT setval('s', 20000, false) * 0");
+}
+
+TEST(Sequences, GoOnFromWhatIsArchivedAfterEveryNodeHasRestartedWithoutTheRepository) {
+  play_script({}, [](Script& script) {
+    script.sql("CREATE SEQUENCE s AS smallint");
+    script.sql("SELECT nextval('s')");
+    script.await_archive();
+    pass(1min);  // Nodes store how far the archive reaches only now and then.
+    script.set_repository_away(true);
+    for (const char* name : {"n1", "n2", "n3"}) script.node(name).kill(0s);
+    script.await_health();
+    script.sql("SELECT nextval('s')");
+  });
 }
 
 TEST(Sequences, GoAsFarAsTheirLeapWithoutTheArchiveAndOnOnceItIsBack) {

@@ -36,6 +36,13 @@ constexpr Duration kLongestIsolation = 2s;  // etcd is read once a second.
 
 Error deposed() { return {ErrorCode::kStopped, "a newer timeline was claimed"}; }
 
+// While the repository is away, only what earlier primaries said shows how much of their log it has.
+Lsn archived_earlier(Storage& storage, Links& links) {
+  const Lsn seen = links.repo.tally_keeper().seen_at_least(Lsn::max());
+  const Lsn started = storage.log().history().entries().back().start;
+  return std::max(storage.archived(), seen == Lsn::max() ? Lsn() : std::min(seen, started));
+}
+
 }  // namespace
 
 Leader::~Leader() {
@@ -120,6 +127,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   if (!promoted && !mending_.mend_before_retry(instance.cache(), turn_.stop)) TRY(service_.check_instance());
   TRY(promoted);
   TRY(pass_given_numbers(config_.data_dir, log, instance.database(), *instance.slots().keeper(), turn_.stop));
+  instance.set_archived(archived_earlier(storage_, links_));
   // A standby's sessions stay, and can write from here on.
   if (standing_.view().serving()) standing_.set_state(NodeState::kPrimary, reason);
   instance.let_sessions_write();
@@ -325,6 +333,7 @@ std::optional<std::string> Leader::reason_to_refuse_clients(const std::vector<St
 Result<> Leader::tend(const std::string& reason, Order* order) {
   Log& log = storage_.log();
   Instance& instance = *service_.instance();
+  const Lsn archived_at_start = archived_earlier(storage_, links_);
   for (bool open = false; !turn_.stop.stop_requested();) {
     if (const std::string asker = take_stop_asker(); !asker.empty()) {
       writes_stopped_ = true;
@@ -354,7 +363,7 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
     }
 
     instance.database().set_standby_horizon(standby_horizon(standbys));
-    instance.set_archived(leading_archive().archived);
+    instance.set_archived(std::max(archived_at_start, leading_archive().archived));
     if (instance.take_wish_for_archive()) (void)drain_archive(now(), turn_.stop);
     hold_log_for_members(standbys);
     steer(standbys);

@@ -250,9 +250,10 @@ Result<> leap_past_lost_numbers(txn::Database& database, std::uint64_t loss, boo
   const std::uint64_t leaps = number > 0 && (noted || is_new) ? lost_leaps + 1 : 0;
   for (std::uint64_t leap = 0; leap < leaps; ++leap) {
     const CatalogPtr catalog = newest_catalog(database);
+    const Leaps lengths(*catalog);
     for (const auto& [oid, sequence] : catalog->sequences) {
       move_on(database, *catalog, *sequence,
-              [&](txn::SequenceState state) { return leap_of(*catalog, *sequence, state.last); });
+              [&](txn::SequenceState state) { return lengths.end_of(*sequence, state.last); });
     }
     // The lost log may return, and names sequences by their ids.
     TRY(txn::move_sequence(database, kOidSequence, [](std::optional<txn::SequenceState> state) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "sql/catalog/schema.h"
+#include "txn/database.h"
 
 namespace tideline::sql {
 
@@ -11,10 +12,28 @@ namespace tideline::sql {
 [[nodiscard]] std::optional<std::int64_t> leap_by(std::int64_t most_steps, std::int64_t from,
                                                   const txn::SequenceRules& rules);
 
-[[nodiscard]] std::optional<std::int64_t> leap_of(const Catalog& catalog, const Sequence& sequence,
-                                                  std::int64_t from);
+// Those of all a catalog's sequences. Finding them takes a look at every column.
+class Leaps {
+ public:
+  explicit Leaps(const Catalog& catalog);
 
-// Holds numbers back that lie beyond leap_of(). Both arguments must outlive it.
+  // Whether it feeds only columns that take any `bigint`.
+  [[nodiscard]] bool is_long(Oid sequence) const;
+  [[nodiscard]] std::optional<std::int64_t> end_of(const Sequence& sequence, std::int64_t from) const;
+
+ private:
+  std::map<Oid, bool> feeds_only_bigints_;
+};
+
+// Holds numbers back that lie beyond the sequence's leap. Both arguments must outlive it.
 [[nodiscard]] txn::LeapGuard guard_of(const Catalog& catalog, const Sequence& sequence);
+
+// Once `changer` has stored a sequence that it has altered or restarted. See txn::keep_within_earlier_leap().
+void guard_change(txn::Database& database, const txn::Transaction& changer, const Catalog& before,
+                  const Sequence& changed);
+
+// The same for each sequence whose leap has become long, through a change of the columns that it feeds.
+void guard_lengthened_leaps(txn::Database& database, const txn::Transaction& changer, const Catalog& before,
+                            const Catalog& after);
 
 }  // namespace tideline::sql

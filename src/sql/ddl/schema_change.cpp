@@ -7,6 +7,7 @@
 #include "runtime/task.h"
 #include "sql/catalog/given_numbers.h"
 #include "sql/catalog/index_doubt.h"
+#include "sql/catalog/leaps.h"
 #include "sql/catalog/lock_numbers.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/routine.h"
@@ -94,8 +95,9 @@ void SchemaChange::run(Runtime& runtime, const std::function<void(SchemaChange&)
       const bool same_defaults = change.relies_on_same_defaults(*seen);
       if (!same_defaults && runtime.mode.repeatable()) throw definition_conflict();
       stands = same_defaults && (last_version == first_version || change.keeps_rights_of(first_user));
-      if (stands && runtime.transaction.changed_catalog())
-        log_new_sequence_names(runtime.services.database, *before, change.catalog());
+      if (!stands || !runtime.transaction.changed_catalog()) return;
+      log_new_sequence_names(runtime.services.database, *before, change.catalog());
+      guard_lengthened_leaps(runtime.services.database, runtime.transaction, *before, change.catalog());
     });
     if (stands) return;
   }

@@ -1,5 +1,5 @@
-#include "txn/sequences.h"
 #include "sql/catalog/given_numbers.h"
+#include "sql/catalog/leaps.h"
 #include "sql/ddl/schema_change.h"
 
 namespace tideline::sql {
@@ -182,7 +182,9 @@ void retype_sequence(SchemaChange& change, Sequence& sequence, TypeId type) {
 
 void apply_sequence_options(SchemaChange& change, Sequence& sequence, NodeList option_list) {
   const SequenceOptions options(option_list);
-  if (option_list.empty() || options.changes_values()) {
+  const Catalog& before = change.catalog();
+  const bool renews = option_list.empty() || options.changes_values();
+  if (renews) {
     txn::SequenceState state = must(change.runtime.transaction.read_sequence(sequence.tree))
                                    .value_or(txn::SequenceState{sequence.rules.start, false});
     options.set_rules(sequence, false);
@@ -192,10 +194,10 @@ void apply_sequence_options(SchemaChange& change, Sequence& sequence, NodeList o
       throw invalid("RESTART value ({}) must lie between MINVALUE and MAXVALUE", state.last);
     }
     renew_sequence(change, sequence, state);
-    txn::withhold_until_archived(change.runtime.services.database, sequence.tree);
   }
   set_owning_column(change, sequence, options);
   change.save(sequence);
+  if (renews) guard_change(change.runtime.services.database, change.runtime.transaction, before, sequence);
 }
 
 }  // namespace tideline::sql

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/catalog/index_doubt.h"
+#include "sql/catalog/leaps.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/subscriptions.h"
 #include "sql/catalog/successors.h"
@@ -111,6 +112,7 @@ void replace_trees(SchemaChange& change, const PgQuery__TruncateStmt& statement,
     const SchemaChange::Round round(change);
     renew_sequence(change, sequence, std::nullopt);
     change.save(sequence);
+    guard_change(change.runtime.services.database, change.runtime.transaction, locked, sequence);
   }
 }
 
