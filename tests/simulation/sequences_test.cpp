@@ -1,4 +1,5 @@
 // Scripted scenarios in which the log is lost that gave a sequence's numbers.
+#include "shard/stored_breaks.h"
 #include "simulation/play_script.h"
 
 namespace tideline::simulation {
@@ -118,6 +119,25 @@ TEST(Sequences, GoAsFarAsTheirLeapWithoutTheArchiveAndOnOnceItIsBack) {
       broken("wrong outcome", "a number beyond the leap did not wait");
     script.set_repository_away(false);
     script.sql("SELECT count(nextval('s')) FROM generate_series(1, 30000)");
+  });
+}
+
+TEST(Sequences, DoNotLeapForARollbackThat040Recorded) {
+  play_script({}, [](Script& script) {
+    script.sql("CREATE SEQUENCE s");
+    for (auto& [key, entry] : script.shard.etcd.entries) {
+      Result<ShardRecord> record = ShardRecord::decode(entry.value);
+      if (!record) continue;
+      const std::uint64_t number = record->timeline.number;
+      record->breaks = breaks_of_0_6({{"lossy_timeline", number}, {"restored_timeline", number}});
+      entry.value = record->encode();
+      entry.revision = ++script.shard.etcd.revision;
+    }
+    Script::power_off(script.node("n1"));
+    script.await_health();
+    if (script.shard.record().last_restore() == 0) broken("wrong script", "the record has no rollback");
+    if (const std::int64_t first = number_in(script.sql("SELECT nextval('s')")); first != 1)
+      broken("wrong outcome", "the sequence has leapt to {}", first);
   });
 }
 

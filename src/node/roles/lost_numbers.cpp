@@ -111,7 +111,9 @@ Result<> leave_lost_numbers_behind(Storage& storage, txn::Database& database, co
   const Log& log = storage.log();
   // A rollback leaves its own count of leaps: see carried_numbers.h.
   const Break last = claim.breaks.last_loss();
-  const std::uint64_t loss = last.kind == Break::Kind::kLoss ? last.timeline.number : 0;
+  // 0.4.0 recorded a rollback as a loss and a restore, and no release since has leapt for that.
+  const bool is_old_rollback = last.timeline.id == 0 && last.timeline.number == claim.last_restore();
+  const std::uint64_t loss = last.kind == Break::Kind::kLoss && !is_old_rollback ? last.timeline.number : 0;
   // `recover-etcd` records the timeline of the best log that is left, so any before the loss may have served.
   std::uint64_t last_served = claim.timeline.number;
   const Incarnation led = claim.seat(claim.primary).incarnation;
