@@ -13,6 +13,7 @@
 
 #include "runtime/file.h"
 #include "runtime/ownership.h"
+#include "runtime/run_folder.h"
 #include "runtime/stand_in.h"
 
 namespace tideline {
@@ -91,6 +92,12 @@ Result<std::shared_ptr<RunFile>> open_run_file(const std::string& name) {
   close(descriptor);
   return std::shared_ptr<RunFile>(static_cast<RunFile*>(TRY(words)),
                                   [](RunFile* file) { munmap(file, sizeof(RunFile)); });
+}
+
+bool is_run_folder_in_memory() {
+  if (stand_in != nullptr) return true;
+  const Result<Path> folder = run_folder();
+  return folder && is_usable_memory(folder->c_str());
 }
 
 Result<Path> mark_folder() {

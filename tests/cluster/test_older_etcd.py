@@ -6,13 +6,18 @@ import re
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 
 import harness
 import psycopg
 import pytest
 from harness import Payments, eventually, sql, tideline
+from lanes import MEMORY
 from real_shard import Machines
+from unarchived_writes import crash
+
+from bench.tools import SCRATCH
 
 PAID = "SELECT * FROM payments"
 
@@ -641,10 +646,40 @@ def test_a_single_node_on_older_files_waits_for_the_repository(lone_node, run_di
     assert not leader_or_reason(lone_node, "n1", "waiting for the repository")
 
 
+@pytest.fixture
+def memory(run_dir, monkeypatch):
+    """A tmpfs for the nodes that start later, which `run_dir` need not be."""
+    with tempfile.TemporaryDirectory(prefix="tideline-run-", dir=MEMORY) as path:
+        monkeypatch.setenv("TIDELINE_RUN_DIR", f"{path}/run")
+        yield f"{path}/run"
+
+
+def test_a_mark_on_a_disk_does_not_stand_in_for_the_repository(new_shard, monkeypatch):
+    with tempfile.TemporaryDirectory(prefix="tideline-run-", dir=SCRATCH) as marks:
+        if "tmpfs" in subprocess.check_output(["stat", "--file-system", "--format=%T", marks], text=True):
+            pytest.skip(f"{SCRATCH} is no disk")
+        for variable in ("TIDELINE_RUN_DIR", "TIDELINE_MARK_DIR"):
+            monkeypatch.setenv(variable, marks)
+        shard = new_shard().up(standbys=0)
+        shard.sql(Payments.TABLE)
+        shard.await_archive()
+        eventually("it knows of the archive", (shard.dir / "n1/archive-begun").exists)
+        shutil.copytree(marks, shard.dir / "older-marks")
+        shard.snapshot("n1", "older")
+        shard.sql("INSERT INTO payments VALUES (1, 5)")
+        shard.await_archive()
+        crash(shard, "n1")
+        for older, place in (("older", shard.dir / "n1"), ("older-marks", marks)):
+            shutil.rmtree(place)
+            shutil.move(shard.dir / older, place)
+        (shard.dir / "repo").rename(shard.dir / "unmounted")
+        shard.run("cluster", "start", "n1")
+        assert not leader_or_reason(shard, "n1", "waiting for the repository")
+        crash(shard, "n1")
+
+
 @pytest.mark.parametrize("since", ["a clean stop", "a crash", "a reboot"])
-def test_a_single_node_needs_the_repository_only_if_its_disk_may_have_been_put_back(
-    lone_node, run_dir, since
-):
+def test_a_single_node_needs_the_repository_only_if_its_disk_may_have_been_put_back(memory, lone_node, since):
     lone_node.sql(f"{Payments.TABLE}; INSERT INTO payments VALUES (1, 5)")
     lone_node.await_archive()
     eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
@@ -653,7 +688,7 @@ def test_a_single_node_needs_the_repository_only_if_its_disk_may_have_been_put_b
         lone_node.await_state("n1", "down")
     lone_node.run("cluster", "stop", "n1")
     if since == "a reboot":
-        shutil.rmtree(run_dir)
+        shutil.rmtree(memory)
     (lone_node.dir / "repo").rename(lone_node.dir / "unmounted")
     lone_node.run("cluster", "start", "n1")
     if since == "a reboot":
@@ -663,7 +698,7 @@ def test_a_single_node_needs_the_repository_only_if_its_disk_may_have_been_put_b
     assert lone_node.sql(PAID) == [(1, 5)]
 
 
-def test_a_single_node_restarts_beside_a_damaged_pulse(lone_node):
+def test_a_single_node_restarts_beside_a_damaged_pulse(memory, lone_node):
     lone_node.sql(Payments.TABLE)
     lone_node.await_archive()
     eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)

@@ -118,6 +118,23 @@ TEST_P(SlowRepository, OnlyDelaysASingleNodeAfterACrash) {
   });
 }
 
+TEST(Roles, ASingleNodeThatNeedsNoRepositoryDoesNotWaitForASlowOne) {
+  for (const bool crashes : {false, true}) {
+    play_script({.zones = {""}}, [crashes](Script& script) {
+      Host& only = script.node("n1");
+      script.sql(kCreate);
+      script.sql(kPay);
+      script.await_archive();
+      script.slow_repository_down(10s);
+      const Timeline before = script.shard.record().timeline;
+      crashes ? only.kill(1s) : only.stop(false, 1s);
+      script.await("n1 has stopped", [&] { return !only.up(); });
+      script.await("n1 leads again", [&] { return script.shard.record().timeline != before; }, 30s);
+      require_the_payment(script);
+    });
+  }
+}
+
 Result<> add(Script& script, const Host& added, const std::string& replaced = "") {
   return script.command("node add", script.node("n1"), [member = added.member(), replaced](Node& node) {
     return node.add_member(member, false, replaced);

@@ -8,6 +8,7 @@
 #include "node/roles/rival_check.h"
 #include "node/roles/saved_mark.h"
 #include "node/roles/stop_note.h"
+#include "runtime/run_folder.h"
 #include "shard/rivals.h"
 
 namespace tideline {
@@ -18,12 +19,19 @@ RanOn ask_etcd(Links& links, const ShardRecord& record, const std::stop_token& s
 }
 
 // Every start as primary opens a timeline. So if etcd has forgotten nothing, the machine's memory of the
-// recorded one has the end of all that was saved.
+// recorded one has the end of all that was saved. A mark that only passes for memory may be as old as the
+// log.
 bool memory_vouches(Links& links, const ShardRecord& record, const NodeReport& own,
                     const std::stop_token& stop) {
   const Result<LogTip> saved = SavedMark::read_from_memory(record, links.config);
-  return saved && saved->timeline == record.timeline && saved->end != Lsn() &&
+  return is_run_folder_in_memory() && saved && saved->timeline == record.timeline && saved->end != Lsn() &&
          tip_of(record, own) >= *saved && ask_etcd(links, record, stop).all;
+}
+
+// Whether something else than the archive shows how far a single node has saved.
+bool is_end_known(Links& links, const ShardRecord& record, const NodeReport& own,
+                  const std::stop_token& stop) {
+  return record.stopped_at ? ask_etcd(links, record, stop).all : memory_vouches(links, record, own, stop);
 }
 
 // After a reboot, nothing tells an older copy of a single node's disk from the newest, but the archive.
@@ -125,8 +133,9 @@ Result<> check_witnesses(Standing& standing, Links& links, const ShardRecord& re
       return {};
     if (is_single) TRY(require_no_stray_copy(links, record));
     // Otherwise rule_out_rivals() or etcd proves the record, whatever the archive may hold.
-    const bool may_be_only_witness = is_single || ((may_have_been_single || !lost.empty()) &&
-                                                   ask_etcd(links, record, stop).members.empty());
+    const bool may_be_only_witness =
+        is_single ? !is_end_known(links, record, standing.report(), stop)
+                  : (may_have_been_single || !lost.empty()) && ask_etcd(links, record, stop).members.empty();
     const Glances glances =
         glance_at_archives(links, record, standing.report().history,
                            may_be_only_witness ? GlanceTime::kWhileItAnswers : GlanceTime::kBrief, stop);
