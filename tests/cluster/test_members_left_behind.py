@@ -143,6 +143,21 @@ def test_replacing_one_of_two_lost_standbys_resumes_writes(steady_shard):
     assert [node["name"] for node in shard.status()["nodes"]] == ["n1", "n3", "n4"]
 
 
+def test_a_single_node_says_why_its_repository_cannot_witness_a_newcomer(lone_node):
+    shard = lone_node
+    shard.sql(Payments.TABLE)
+    shard.await_archive()
+    eventually("it knows of the archive", (shard.dir / "n1/archive-begun").exists)
+    (shard.dir / "repo").rename(shard.dir / "lost")
+    assert "backup init" in shard.refusal("node", "add", "n2")
+    shard.run("backup", "init")
+    assert "restart to use the new one" in shard.refusal("node", "add", "n2")
+    shard.run("cluster", "stop", "n1")
+    shard.run("cluster", "start", "n1")
+    shard.primary()
+    eventually("n2 is added", lambda: shard.run("node", "add", "n2", check=False).returncode == 0)
+
+
 @pytest.mark.parametrize("witness", ["machine", "archive"])
 def test_a_pair_does_not_forget_that_its_primary_went_on_alone(new_shard, run_dir, witness):
     shard = new_shard().up(standbys=1)

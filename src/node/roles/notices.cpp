@@ -52,7 +52,9 @@ class Notice {
         while (sleep_for(links_.config.failover_timeout / 4, done) && !ask_members(patience, done)) continue;
         enough.source().request_stop();
       });
-      in_repository_ = repo::store_notice(*links_.repo.repository(), notice_, enough.token()).has_value();
+      const Result<> stored = repo::store_notice(*links_.repo.repository(), notice_, enough.token());
+      in_repository_ = stored.has_value();
+      if (!stored && stored.error().code != ErrorCode::kStopped) repositorys_excuse_ = stored.error().message;
     }
     if (has_witnesses() || ask_members(patience, stop)) return {};
     Names silent;
@@ -63,6 +65,8 @@ class Notice {
   }
 
   [[nodiscard]] bool has_witnesses() const { return in_repository_ || witnesses_.size() >= quorum_.size; }
+  // Why the repository has not stored it.
+  [[nodiscard]] const std::string& repositorys_excuse() const { return repositorys_excuse_; }
 
  private:
   // Whether there are enough witnesses then.
@@ -85,6 +89,7 @@ class Notice {
   const Quorum quorum_;
   std::set<std::string> witnesses_;
   std::atomic<bool> in_repository_ = false;
+  std::string repositorys_excuse_ = "it does not answer";
 };
 
 }  // namespace
@@ -151,9 +156,9 @@ Result<> tell_old_witness(Standing& standing, Links& links, const ShardRecord& r
   if (saves_alone) {
     return fail(
         ErrorCode::kUnavailable,
-        "the repository must witness that {} gains a member, and cannot store that. Bring it back; if "
+        "the repository must witness that {} gains a member, and cannot store that ({}). Bring it back; if "
         "it is lost for good, run `tideline backup init` for a new one",
-        record.primary);
+        record.primary, notice.repositorys_excuse());
   }
   return fail(ErrorCode::kUnavailable,
               "a standby must witness that the shard gains a member, and none answers. Start {}; if one is "
