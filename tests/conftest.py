@@ -117,6 +117,15 @@ def run_dir(request):
         yield path
 
 
+@pytest.fixture
+def memory_dir(run_dir, monkeypatch):
+    """Only a mark on a tmpfs spares a single node its repository. Name this before the shard's fixture."""
+    with tempfile.TemporaryDirectory(prefix="tideline-run-", dir=lanes.MEMORY) as parent:
+        path = Path(parent, "run")  # A test may remove it.
+        monkeypatch.setenv("TIDELINE_RUN_DIR", str(path))
+        yield path
+
+
 def keep_evidence(path):
     """A failure may never come again, so its files outlast the run."""
     kept = keep_logs(path)

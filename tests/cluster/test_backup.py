@@ -168,7 +168,7 @@ def test_an_absent_repository_stalls_nothing_and_loses_nothing(new_shard, shard)
 
 @pytest.mark.parametrize("reboots", [False, True])
 def test_a_young_shard_that_restarts_without_its_repository_begins_no_other(
-    new_shard, lone_node, run_dir, reboots
+    memory_dir, new_shard, lone_node, reboots
 ):
     shard = lone_node
     fill(shard, 10)
@@ -176,7 +176,7 @@ def test_a_young_shard_that_restarts_without_its_repository_begins_no_other(
     eventually("the node has noted its archive", (shard.dir / "n1/archive-begun").exists)
     shard.kill("n1")
     if reboots:
-        shutil.rmtree(run_dir)
+        shutil.rmtree(memory_dir)
     repo, messages = shard.dir / "repo", shard.dir / "n1.log"
     repo.rename(shard.dir / "away")
     shard.run("cluster", "start", "n1")

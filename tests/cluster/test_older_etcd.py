@@ -13,7 +13,6 @@ import harness
 import psycopg
 import pytest
 from harness import Payments, eventually, sql, tideline
-from lanes import MEMORY
 from real_shard import Machines
 from unarchived_writes import crash
 
@@ -646,14 +645,6 @@ def test_a_single_node_on_older_files_waits_for_the_repository(lone_node, run_di
     assert not leader_or_reason(lone_node, "n1", "waiting for the repository")
 
 
-@pytest.fixture
-def memory(run_dir, monkeypatch):
-    """A tmpfs for the nodes that start later, which `run_dir` need not be."""
-    with tempfile.TemporaryDirectory(prefix="tideline-run-", dir=MEMORY) as path:
-        monkeypatch.setenv("TIDELINE_RUN_DIR", f"{path}/run")
-        yield f"{path}/run"
-
-
 def test_a_mark_on_a_disk_does_not_stand_in_for_the_repository(new_shard, monkeypatch):
     with tempfile.TemporaryDirectory(prefix="tideline-run-", dir=SCRATCH) as marks:
         if "tmpfs" in subprocess.check_output(["stat", "--file-system", "--format=%T", marks], text=True):
@@ -679,7 +670,9 @@ def test_a_mark_on_a_disk_does_not_stand_in_for_the_repository(new_shard, monkey
 
 
 @pytest.mark.parametrize("since", ["a clean stop", "a crash", "a reboot"])
-def test_a_single_node_needs_the_repository_only_if_its_disk_may_have_been_put_back(memory, lone_node, since):
+def test_a_single_node_needs_the_repository_only_if_its_disk_may_have_been_put_back(
+    memory_dir, lone_node, since
+):
     lone_node.sql(f"{Payments.TABLE}; INSERT INTO payments VALUES (1, 5)")
     lone_node.await_archive()
     eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
@@ -688,7 +681,7 @@ def test_a_single_node_needs_the_repository_only_if_its_disk_may_have_been_put_b
         lone_node.await_state("n1", "down")
     lone_node.run("cluster", "stop", "n1")
     if since == "a reboot":
-        shutil.rmtree(memory)
+        shutil.rmtree(memory_dir)
     (lone_node.dir / "repo").rename(lone_node.dir / "unmounted")
     lone_node.run("cluster", "start", "n1")
     if since == "a reboot":
@@ -698,7 +691,7 @@ def test_a_single_node_needs_the_repository_only_if_its_disk_may_have_been_put_b
     assert lone_node.sql(PAID) == [(1, 5)]
 
 
-def test_a_single_node_restarts_beside_a_damaged_pulse(memory, lone_node):
+def test_a_single_node_restarts_beside_a_damaged_pulse(memory_dir, lone_node):
     lone_node.sql(Payments.TABLE)
     lone_node.await_archive()
     eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
