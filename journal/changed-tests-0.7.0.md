@@ -47,7 +47,7 @@ The verdicts are model-read. No person has checked them, and only those that say
 
 The five promises and the README's three assumptions are the same.
 
-- `guarantees.md` has one more assumption: a node that was removed or replaced while silent stays off. 0.6.0 gave that as advice, beside a known issue.
+- No assumption is new. If etcd goes back in time, a node that was removed or replaced while silent must stay off. That was a known issue in 0.6.0, and still is.
 - Five known losses are now listed as ones that no program can prevent. A single node's lost disk is only an assumption, and no longer a known issue.
 - There are new refusals and waits: `node add` without a standby, a restore without the other repository, `rollback` beside 0.6.0, and a sequence that is a leap ahead of the archive.
 - Releases up to 0.5.0 no longer run beside this one.
