@@ -12,3 +12,6 @@ By our reading, the survey also left the kept files open, so that removing them 
 **Test.** `test_a_restore_that_just_fits_has_the_room_of_the_log`.
 
 **Cost.** On a tight disk, a few more slices are fetched.
+
+**A second cause.** On a quiet machine that test still failed on 120 MiB, in 5 runs of 25 with 0.6.0, and never on a crowded one. A quick load leaves more log to replay, and its sorted edits took up to half of the free space, which the pages then lacked.
+They now get half of what is left once all pages are in. Our first guess was that the kernel freed the removed log late. A wait for that space changed nothing.

@@ -65,11 +65,9 @@ Result<std::uint64_t> bytes_of_kept_holes(Control& control, std::uint64_t page_b
   return bytes;
 }
 
-// What a folder holds is given up before the first page comes, so the pages must fit in its place.
-Result<> require_room_in_place_of(Control& control, std::uint64_t page_bytes, const SliceProgress& kept) {
-  const Path& data_dir = control.data_dir();
+// The free space, and what the folder's own files take.
+Result<std::uint64_t> room_in_place_of(const Path& data_dir) {
   const Path pages = data_dir / data_folder::kPages;
-  if (!path_exists(pages)) return {};
   const File disk = TRY(File::open(pages));
   std::uint64_t room = TRY(disk_space(pages)).free_bytes;
   for (const char* part : {data_folder::kPages, data_folder::kLog, data_folder::kPatches}) {
@@ -79,6 +77,14 @@ Result<> require_room_in_place_of(Control& control, std::uint64_t page_bytes, co
       if (file && &file->device() == &disk.device()) room += occupied_bytes(*file);
     }
   }
+  return room;
+}
+
+// What a folder holds is given up before the first page comes, so the pages must fit in its place.
+Result<> require_room_in_place_of(Control& control, std::uint64_t page_bytes, const SliceProgress& kept) {
+  const Path& data_dir = control.data_dir();
+  if (!path_exists(data_dir / data_folder::kPages)) return {};
+  const std::uint64_t room = TRY(room_in_place_of(data_dir));
   if (room < page_bytes) page_bytes -= bytes_of_kept_holes(control, page_bytes, kept).value_or(0);
   if (room >= page_bytes) return {};
   return fail(
@@ -203,6 +209,9 @@ class Restore {
   Result<> replay(const SliceProgress& kept, ArchiveIndex& archive) {
     progress_.done = 0;
     progress_.total = plan_.page_bytes + plan_.target.bytes_since(kept.earliest(plan_.replay_start));
+    // Sorted edits wait on the same disk. They must not take the room of the pages that are yet to come.
+    const std::uint64_t room = TRY(room_in_place_of(data_dir_));
+    const std::uint64_t spare_bytes = room - std::min(room, plan_.page_bytes);
     return BulkReplay{
         .base = pages_.base(plan_.replay_start),
         .find_stretch =
@@ -216,7 +225,8 @@ class Restore {
         .memory_bytes = memory_bytes_ - std::min(memory_bytes_ / 2, kProgramBytes + threads_ * kLoadingBytes),
         .threads = threads_,
         .bytes_done = progress_.done,
-        .urgency = options_.urgency}
+        .urgency = options_.urgency,
+        .max_scratch_bytes = spare_bytes / 2}
         .run(stop_);
   }
 
