@@ -114,6 +114,8 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [The convoy on busy rows](row-convoy.md) | To leave row queues alone: there is no convoy with 64 clients, and no bounded waking gained |
 | [Workers and cores](workers-and-cores.md) | To gather sessions on few workers; against pinning and the kernel's knobs |
 | [What workers share](shared-between-workers.md) | The primary's profile on 32 cores, and each shared line's cost |
+| [Carrying the body check](carrying-the-body-check.md) | To take a page's check from its last edit, and not hash the page again |
+| [Logins in turn](logins-in-turn.md) | A queue for TLS handshakes, and when a deserted session ends |
 | [Transfers on a tmpfs](copies-on-tmpfs.md) | To copy on the calling thread |
 | [Other schemas](other-ledgers.md) | Which costs the drill's workloads hid |
 

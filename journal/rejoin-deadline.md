@@ -31,6 +31,25 @@ The price of the last is that a node which needs three deadlines gets no help, a
 
 Both were found by reading, before a run showed them.
 
+## Measured
+
+**The rule closed most of the gap, but missed its deadline, and the standby then fell behind again.** In 0.6.0 the gap only grew.
+
+The [shard and load](carrying-the-body-check.md#method) ran flat out, with the primary on 7 cores. A standby was frozen for 10 s, and returned on one core. b20955b7 had `rejoin_deadline=40s`.
+Caught up meant under 150 MB behind, and no run got there. Runs ended at 70 s, or for 0.6.0 when 95 GB of memory was full. All answers were right, and all nodes' pages were equal afterwards.
+
+| Run | Payments a second: before; during | GB behind, every 10 s | At the end | Writes were held |
+|---|--:|---|--:|--:|
+| 0.6.0 | 52,774; 44,704 | 4.5, 5.4, 5.9, 6.8, 8.2, 9.9, 11.0 | 11.3 at 67 s | Never |
+| 0.6.0 | 57,705; 52,849 | 4.9, 6.3, 7.0, 7.8, 8.7, 9.2 | 9.7 at 57 s | Never |
+| 0.6.0 | 52,106; 46,215 | 4.4, 5.9, 6.5, 7.5, 8.5, 9.4, 10.2 | 10.8 at 69 s | Never |
+| b20955b7 | 55,144; 37,500 | 4.7, 6.7, 6.0, 4.3, 2.7, 1.2, 0.9 | 2.3 at 70 s | 15 to 56 s |
+| b20955b7 | 51,542; 37,576 | 4.4, 5.8, 4.3, 2.7, 1.0, 0.7, 1.5 | 2.2 at 71 s | 11 to 43 s |
+| b20955b7 | 52,128; 38,272 | 4.4, 5.8, 4.7, 3.3, 2.0, 0.3, 1.7 | 3.1 at 71 s | 12 to 49 s |
+
+While writes were held, they ran at the floor of 24,000 to 28,000 a second, and `status` called the rejoin late in each run. Once the hold ended, the full rate returned, which one core cannot replay.
+Flow control did not take over. By its code, it excuses a returning standby until that is much nearer than where the hold ends. No run confirmed that cause.
+
 ## Not done
 
 The clock starts when replay does, so a rewind's copy, a resync and a catch-up by pages are not counted. Slower writes would hardly speed those up. A new connection starts it again.
