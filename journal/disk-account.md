@@ -30,6 +30,7 @@ The log is synced once for 170 payments, in writes of about 900 KB. A payment al
 
 1. **The collector reads 2.7 bytes for each that it keeps.** It copies 3.2 KB for a payment, which is two receipts in five. It reads each pack back before it names it, which by its code is 3.2 of the 8.8 KB.
    The other 5.5 KB fetch the survivors, in reads of about 30 KB that take garbage along.
+   By arithmetic, rounding alone would explain that: the reader takes the 8.5 KiB before a record's end, in whole blocks of 4 KiB, which is about 12.5 KiB for a record of 7.2.
 2. **Its cost comes late.** In the 15 s before this phase a payment moved 21 to 25 KB, while the data grew from 20 GB to 35. So a short run flatters a node, and room can be traded for bytes.
 3. **Making room for a new key takes 1.27 transfers and 10.5 KB.** These are the leaves of `entries` and `transfers`, which a payment only inserts into.
 4. **Nearly every write of a leaf carries one page,** at 8.4 KB a transfer. Nothing is written in order.
