@@ -28,6 +28,7 @@ The verdicts are model-read. No person has checked them, and only those that say
 | The other expected failures that now pass | Moved | As strict. Two tests of fences kept the 8 and 10 s of their expected failure, which a slow machine could miss. They now wait as long as any test, and still fail on 0.6.0 |
 | The older folders of `test_last_writes.py` and its kin | Copied once the repository is away | As strict. The archive can no longer show the loss by chance, so the witness under test must |
 | Two restores in `test_room_to_rejoin.py` | Their set-up asks for its restore point until the small disk has room | As strict. The inserts before it already did |
+| `test_a_crash_is_logged_*` | The signal goes to the main thread, since another got it once | The assertion is the same |
 | `LocalShard.node` | Asks again while a running node is silent | **Slightly weaker, and kept.** A node that misses the 2 s of `status` no longer fails a test by chance, or at all. No test was about that, and the fault runs judge by their own probes |
 
 ## CI
