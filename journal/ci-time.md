@@ -14,7 +14,7 @@ The figures are processor time on a machine with three times as many running pro
 | clang-tidy | About 270 | A third less | Under one |
 | Python tests | 10 workers, after all else | 10 beside the builds, then 28 | The same |
 
-By addition, that is 21 to 23 minutes with empty caches, and about 12 with warm ones. A change to a header that most files include makes the caches cold.
+Alone on 32 cores, a whole run took 21.5 minutes with nearly empty caches, of which lint took 17. It took 13.7 after about twenty more commits. A change to a header that most files include makes the caches cold.
 The static analyzer is now the largest cost, and nothing that was tried makes it cheaper without making it weaker.
 
 ## Batches
