@@ -48,7 +48,11 @@ Caught up meant under 150 MB behind, and no run got there. Runs ended at 70 s, o
 | b20955b7 | 52,128; 38,272 | 4.4, 5.8, 4.7, 3.3, 2.0, 0.3, 1.7 | 3.1 at 71 s | 12 to 49 s |
 
 While writes were held, they ran at the floor of 24,000 to 28,000 a second, and `status` called the rejoin late in each run. Once the hold ended, the full rate returned, which one core cannot replay.
-Flow control did not take over. By its code, it excuses a returning standby until that is much nearer than where the hold ends. No run confirmed that cause.
+Flow control did not take over. It excused a returning standby until that was within half a second, and the hold ends at one second.
+It now counts a standby as soon as that is current, and a unit test shows the difference. The runs above are from before that change.
+
+The deadline of 40 s was beyond the floor in these runs, so they show the floor, and not a deadline that is met. Only the simulator and the unit tests show that.
+On a slower core the standby replayed about half as fast as the log grew, so nothing was held for it, and `status` called it late.
 
 ## Not done
 

@@ -86,8 +86,11 @@ std::optional<double> Flow::judge_one(const Consumer& consumer, Account& account
 
   const double pace = std::max(log_.speed(at_, allowed / 2), account.track.speed(at_, allowed / 2));
   const bool hopeless = excess(consumer) > pace * to_seconds(allowed * kHopeless);
+  // The deadline of a rejoin lets go of a standby once it is current. If it were still excused then, nothing
+  // would hold writes back, and it would fall behind again.
+  const bool stays_excused = account.excused && !consumer.current;
   account.excused =
-      !consumer.sound || !consumer.may_lead || hopeless || (account.spell && (account.excused || !rate));
+      !consumer.sound || !consumer.may_lead || hopeless || (account.spell && (stays_excused || !rate));
   if (account.excused || !rate) return std::nullopt;
   // One that would cost the clients more than half of their rate is too slow to wait for. If it had only
   // stalled, its smoothed speed takes a while to show that.

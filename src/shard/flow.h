@@ -28,6 +28,7 @@ struct Consumer {
       0;  // It may be this far behind at any rate, so holding writes back would not help.
   bool sound = true;
   bool may_lead = true;  // Of a standby. No failover waits for one that may not, so no write does either.
+  bool current = false;  // Of a standby, by the table of progress.
 };
 
 struct FlowLimit {

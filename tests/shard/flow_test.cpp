@@ -87,6 +87,21 @@ TEST_F(Flowing, ABarredStandbyHoldsNothingBack) {
   EXPECT_EQ(run(60s).slowest, offered_);
 }
 
+TEST_F(Flowing, AStandbyThatHasReturnedCountsAsSoonAsItIsCurrent) {
+  second_.consumer.sound = false;
+  second_.speed = 0;
+  run(10s);
+  second_.consumer.sound = true;
+  second_.speed = 250 * kMB;
+  offered_ = 150 * kMB;  // As for the deadline of its rejoin.
+  while (saved_ - second_.done > 0.9 * offered_) run(10ms);
+  offered_ = 300 * kMB;
+  second_.consumer.current = true;
+  run(10ms);
+  second_.consumer.current = false;
+  expect_held_to(second_, 6);
+}
+
 class FlowingToFour : public Flowing {
  protected:
   FlowingToFour() {

@@ -417,7 +417,7 @@ std::vector<Consumer> Leader::consumers_of_log(const std::vector<StandbyProgress
       {kCheckpoints, config_.name, storage_.control().state().redo, config_.redo_distance / 4 * 5}};
   for (const StandbyProgress& standby : standbys)
     consumers.push_back({kReplay, standby.name, standby.replayed, usual_replay, standby.sound(),
-                         !record.is_barred(standby.name)});
+                         !record.is_barred(standby.name), standby.current()});
   if (const repo::ArchiveStatus archive = leading_archive(); archive.archived > Lsn()) {
     consumers.push_back(archive_as_consumer(archive, storage_.log().statistics().room_bytes));
   }
