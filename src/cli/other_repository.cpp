@@ -150,9 +150,11 @@ Result<repo::RestorePlan> plan_beside(const Config& own, const std::optional<Con
         "the latter has with --to-lsn {} --without-other-repository",
         url, named.timeline.number, repository.url(), plan.target);
   }
-  // One whose names end on a timeline of this history knows of nothing later.
-  const bool names_suffice =
-      std::ranges::count(plan.archive_history.entries(), named.timeline, &History::Entry::timeline) > 0;
+  // One whose names end on an earlier timeline of this history has nothing to add, but only if the restore
+  // passes the last fork. Otherwise it may have log before that fork which this one lacks.
+  const std::vector<History::Entry>& entries = plan.archive_history.entries();
+  const bool is_ancestor = std::ranges::count(entries, named.timeline, &History::Entry::timeline) > 0;
+  const bool names_suffice = named.timeline == newest || (is_ancestor && plan.target > entries.back().start);
   if (!read && (!names_suffice || target.name)) {
     const std::string doubt = fmt::format(
         "{} may know of later commits or of a rollback, and cannot be read: {}", url, read.error().message);
