@@ -49,11 +49,19 @@ Caught up meant under 150 MB behind, and no run got there. Runs ended at 70 s, o
 
 While writes were held, they ran at the floor of 24,000 to 28,000 a second, and `status` called the rejoin late in each run. Once the hold ended, the full rate returned, which one core cannot replay.
 Flow control did not take over. It excused a returning standby until that was within half a second, and the hold ends at one second.
-It now counts a standby as soon as that is current, and a unit test shows the difference. The runs above are from before that change.
+It now counts a standby as soon as that is current, and a unit test shows the difference. The runs above are from before that change. These timed it by itself, in turn:
 
-The deadline of 40 s was beyond the floor in these runs, so they show the floor, and not a deadline that is met. Only the simulator and the unit tests show that.
+| | The hold ended after, s | Flow control took over | GB behind at 70 s | Payments a second meanwhile |
+|---|--:|---|--:|--:|
+| Before | 45; never held; 41 | Never | 1.7; 12.2 at 57 s; 3.5 | 34,500; 48,000; 42,200 |
+| 6cde67a3 | 36; 40; 42 | At once in each run, but only until 60 s in the first | 2.3; 1.4; 1.4 | 37,800; 38,600; 40,800 |
+
+So it took about 40 s, which is what the floor allowed, and `status` called it late in every run. A standby that is this weak then stays a few seconds behind, as flow control allows.
+Only the simulator and the unit tests show a deadline that is met with room to spare.
 On a slower core the standby replayed about half as fast as the log grew, so nothing was held for it, and `status` called it late.
 
 ## Not done
 
 The clock starts when replay does, so a rewind's copy, a resync and a catch-up by pages are not counted. Slower writes would hardly speed those up. A new connection starts it again.
+
+Flow control gives up on a standby that would halve the rate, and takes that rate from when the standby fell behind. By reading, if the load has risen since, payers can lose more than half.
