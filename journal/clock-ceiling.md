@@ -17,13 +17,14 @@ The last was turned down twice before, because an idle shard then archives for e
 
 ## The rule
 
-The entry stays five to ten seconds ahead of the clock. If the clock has passed it all the same, after a step or a stall, an answer waits until a new one is saved.
+The entry stays five to ten seconds ahead of the clock. An answer waits once the clock has passed the last entry that is *saved*, as after a step or a stall.
+At first it waited only for a raise that had been logged late. That missed one which was logged in good time and then not saved for five seconds.
 A successor refuses the times from its own start up to the entry. With right clocks that would waste up to ten seconds after each failover. So it uses the clock that it heard, or the time of a clean stop, unless the entry was raised after that.
 
 It comes down again once a step back has been noted. Otherwise a clock that was once years ahead would have every later successor refuse all times.
 
 The pulses stay as a witness. An accepted loss can give up the entry with the log, and a primary of 0.6.0 writes none.
 
-**What is left.** A disk that is too full even for clean-up takes no new entry. Reads go on then, and only the pulses cover that time.
+**What is left.** A disk that is too full even for clean-up takes no new entry. Reads of the present go on then, and only the pulses cover that time. A read as of a time past the entry is refused.
 
 Two notes of unclear times that began at the same moment used to share a key, so the later replaced the earlier. The key now has both ends.

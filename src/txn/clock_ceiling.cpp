@@ -6,10 +6,9 @@
 
 namespace tideline::txn {
 
-Result<> ClockCeiling::renew() {
-  const WallTime time = wall_now();
-  if (time + kLead / 2 <= ceiling_.load()) return {};
+Result<> ClockCeiling::renew(WallTime time) {
   const MutexLock lock(mutex_);
+  if (cache_.log().saved().get() >= stored_at_.load()) saved_ceiling_ = ceiling_.load();
   if (time + kLead / 2 <= ceiling_.load()) return {};
   TRY(cache_.log().admit_clean_up());
   const WallTime before = ceiling_.load() == WallTime() ? TRY(inherit()) : ceiling_.load();
@@ -23,10 +22,17 @@ Result<> ClockCeiling::lower_for(WallTime time) {
   return store(ceiling_for(time));
 }
 
-// Reads go on when the disk is too full for a raise.
+// A raise that came in good time may still be unsaved when the clock gets there, if saving has stalled.
+Result<Lsn> ClockCeiling::cover(WallTime time) {
+  if (time <= saved_ceiling_.load()) return Lsn();
+  if (time > ceiling_.load()) TRY(renew(time));
+  return stored_at_.load();
+}
+
+// Reads of the present go on when the disk is too full for a raise.
 Lsn ClockCeiling::cover_answer() {
-  if (wall_now() > ceiling_.load()) (void)renew();
-  return overdue_raise_.load();
+  const Result<Lsn> covered = cover(wall_now());
+  return covered ? *covered : stored_at_.load();
 }
 
 // What is known of the clock is more exact than the ceiling, unless that was raised later.
@@ -44,8 +50,9 @@ WallTime ClockCeiling::ceiling_for(WallTime time) const {
 }
 
 Result<> ClockCeiling::store(WallTime ceiling) {
+  saved_ceiling_ = std::min(saved_ceiling_.load(), ceiling);
   TRY(Chronicle(cache_).put_clock_ceiling(space_, ceiling));
-  if (wall_now() > ceiling_.load()) overdue_raise_ = cache_.applied();
+  stored_at_ = cache_.applied();  // First, so that whoever sees the ceiling waits for it.
   ceiling_ = ceiling;
   return {};
 }

@@ -24,10 +24,12 @@ class ClockCeiling {
 
   // Raises it if less than half the lead is left. The first call notes what an earlier primary may have
   // shown.
-  [[nodiscard]] Result<> renew();
+  [[nodiscard]] Result<> renew(WallTime time = wall_now());
   // For a clock that went back, once the times that it passes again have been noted.
   [[nodiscard]] Result<> lower_for(WallTime time);
-  // What must be saved before an answer leaves that may tell the time. Usually that is long saved.
+  // What must be saved before an answer about `time` leaves. Usually that is nothing.
+  [[nodiscard]] Result<Lsn> cover(WallTime time);
+  // The same for any answer, since it may tell the time.
   [[nodiscard]] Lsn cover_answer();
 
  private:
@@ -41,8 +43,9 @@ class ClockCeiling {
   const WallTime shown_until_;
 
   Mutex mutex_;
-  std::atomic<WallTime> ceiling_{};   // Zero until this tenure has stored it.
-  std::atomic<Lsn> overdue_raise_{};  // The end of the last raise that came after the clock had passed it.
+  std::atomic<WallTime> ceiling_{};        // Zero until this tenure has stored it.
+  std::atomic<Lsn> stored_at_{};           // Where that is in the log.
+  std::atomic<WallTime> saved_ceiling_{};  // Every successor finds this one or a later one.
 };
 
 }  // namespace tideline::txn

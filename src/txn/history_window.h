@@ -49,6 +49,7 @@ class HistoryWindow {
   // Whether the chronicle has all unclear times up to now. If not, a round adds them.
   [[nodiscard]] bool has_noted_unclear_times();
   [[nodiscard]] Lsn cover_clock() { return ceiling_ ? ceiling_->cover_answer() : Lsn(); }
+  [[nodiscard]] Result<Lsn> cover_time(WallTime time) { return ceiling_ ? ceiling_->cover(time) : Lsn(); }
   // Clean-up must stay behind this.
   [[nodiscard]] Lsn hold() const;
   [[nodiscard]] std::optional<HistoryStart> start() const;

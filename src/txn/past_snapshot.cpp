@@ -55,6 +55,7 @@ class MomentSearch {
     const bool on_primary = state_.database.primary.load() != nullptr;
     if (on_primary && time > wall_now()) return fail(ErrorCode::kInvalid, "it is in the future");
     if (on_primary && !state_.database.history->has_noted_unclear_times()) return std::nullopt;
+    if (on_primary) state_.reader.depend_on(TRY(state_.database.history->cover_time(time)));
     const std::optional<View> view = TRY(by_commit_times(time, on_primary));
     // This comes second, since it is logged before the end of the stretch that it bears on.
     if (!TRY(chronicle_.is_unclear(time))) return view;

@@ -58,5 +58,28 @@ TEST_F(ClockCeilingTest, AnAnswerWaitsForARaiseThatWasOverdue) {
   EXPECT_GT(ceiling.emplace(*node.storage.cache, space(), wall_now(), WallTime()).cover_answer(), before);
 }
 
+TEST_F(ClockCeilingTest, AnAnswerWaitsForATimelyRaiseThatIsNotSaved) {
+  Log& log = *node.storage.log;
+  succeed();
+  ASSERT_TRUE(log.saved().wait(log.end()));
+  node.storage.stop_saving();
+  const WallTime saved_ceiling = must(chronicle().clock_ceiling());
+  must(ceiling->renew(saved_ceiling - 1s));
+  must(ceiling->renew(saved_ceiling));
+  EXPECT_LE(must(ceiling->cover(saved_ceiling)), log.saved().get());
+  EXPECT_GT(must(ceiling->cover(saved_ceiling + 1us)), log.saved().get());
+}
+
+TEST_F(ClockCeilingTest, ACeilingThatCameDownCoversNoLaterTime) {
+  Log& log = *node.storage.log;
+  must(succeed().renew(ahead));
+  ASSERT_TRUE(log.saved().wait(log.end()));
+  must(ceiling->renew());
+  must(ceiling->lower_for(wall_now()));
+  ASSERT_TRUE(log.saved().wait(log.end()));
+  node.storage.stop_saving();
+  EXPECT_GT(must(ceiling->cover(ahead)), log.saved().get());
+}
+
 }  // namespace
 }  // namespace tideline::txn
