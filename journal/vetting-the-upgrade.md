@@ -32,11 +32,12 @@ These were weighed on paper. Nothing was timed.
 
 ## Ways around it
 
-The first version left three ways for wrong pages to pass. All were found by reading.
+The first version left four ways for wrong pages to pass. All were found by reading.
 
 | Way | Rule |
 |---|---|
 | The primary failed, and a standby was elected that had been held back for its wrong pages | The mark's file says that they differ, and such a node leads only if the loss is accepted. After a rollback, one that has not finished needs an operator too |
+| `failover` without `--to` chose the longest log, and that node took the order for the operator's choice | The command prefers a node that has passed, which fetches the longer log. After a rollback it refuses to choose any other |
 | A spoiled primary vetted the repository before itself, and so passed its own backup | After a rollback, the primary's pages come first |
 | A backup was copied to a second repository that was vetted already, and only then found spoiled | The mark is copied too |
 

@@ -7,10 +7,37 @@
 namespace tideline::cli {
 namespace {
 
-// The one with the best log, so that the least has to be fetched. A barred one is the last resort.
+// Whether the upgrade's comparison has passed a node's pages. 0.6.0 makes none, and leads without it.
+enum class Vetted : std::uint8_t { kNotYet, kUnknown, kYes };
+
+Vetted vetting_of(const Survey& survey, const NodeView& node) {
+  if (!node.status.contains("pages_vetted")) return Vetted::kUnknown;
+  // The recorded primary's pages are what clients have seen.
+  const bool led = survey.record && survey.record->primary == node.member.name;
+  return led || node.status.at("pages_vetted") == true ? Vetted::kYes : Vetted::kNotYet;
+}
+
+// A node takes an order to lead for the operator's word that its pages are right. So this command must not
+// give that word in the operator's place, where a rollback by 0.5.0 may have spoiled them.
+Result<> check_choice(const Survey& survey, const NodeView& node, bool accept_data_loss) {
+  if (vetting_of(survey, node) != Vetted::kNotYet) return {};
+  const std::string doubt =
+      fmt::format("the pages of {} have not been compared after the upgrade", node.member.name);
+  if (!accept_data_loss && (!survey.record || survey.record->last_rollback() != 0)) {
+    return fail(ErrorCode::kUnavailable,
+                "nothing was changed, since {}. Start a node that has passed; or if {} missed no rollback by "
+                "0.5.0, run `tideline failover --to {}`",
+                doubt, node.member.name, node.member.name);
+  }
+  note(fmt::format("No standby that has passed can take over, and {}.", doubt));
+  return {};
+}
+
+// Right pages come first, since log can be fetched. Then the best log, so that the least has to be. A barred
+// node is the last resort.
 Result<const NodeView*> choose_successor(const Survey& survey, bool accept_data_loss) {
   const auto merit = [&](const NodeView& node) {
-    return std::tuple(!survey.record || !survey.record->is_barred(node.member.name),
+    return std::tuple(!survey.record || !survey.record->is_barred(node.member.name), vetting_of(survey, node),
                       node.status.at("timeline").get<std::uint64_t>(), node.position("flushed_lsn"),
                       node.serves());
   };
@@ -21,8 +48,11 @@ Result<const NodeView*> choose_successor(const Survey& survey, bool accept_data_
     if (able && (best == nullptr || merit(node) > merit(*best))) best = &node;
   }
   if (best == nullptr && accept_data_loss) best = survey.primary();
-  if (best != nullptr) return best;
-  return fail(ErrorCode::kUnavailable, "no standby can take over; start one, or restore from the repository");
+  if (best == nullptr)
+    return fail(ErrorCode::kUnavailable,
+                "no standby can take over; start one, or restore from the repository");
+  TRY(check_choice(survey, *best, accept_data_loss));
+  return best;
 }
 
 bool all_predate_rollback(const Survey& survey) {

@@ -11,7 +11,7 @@ inline constexpr std::string_view kWayPastLostEtcd =
     "recover-etcd`; see \"When etcd has lost its data\" in the manual";
 
 struct FailoverWish {
-  std::string to;  // Empty for the node with the best log.
+  std::string to;  // Empty for the node that suits best.
   Losses losses;
   bool accept_data_loss = false;
 };

@@ -9,6 +9,7 @@
 #include "node/config/repo_settings.h"
 #include "node/duties/housekeeping.h"
 #include "node/duties/origin_duty.h"
+#include "node/duties/page_vetting.h"
 #include "node/parts/links.h"
 #include "node/parts/repairs.h"
 #include "node/parts/service.h"
@@ -120,6 +121,7 @@ class RunningNode final : public Node {
     if (const auto disk = tightest_disk(config_.data_dir, LogOptions().reserve_bytes))
       status.disk_free_bytes = disk->free_bytes;
     describe_origin(status);
+    status.pages_vetted = pages_are_vetted();
     if (const auto instance = service_.replaying.borrow()) {
       status.pages = instance->cache().statistics();
       status.commit_times = instance->commit_times().counts();
@@ -362,6 +364,9 @@ class RunningNode final : public Node {
     if (origin.page_count > 0) status.fetch_error = storage_.origin().trouble();
   }
 
+  // Once that is so, a status no longer needs the disk for it.
+  bool pages_are_vetted() { return pages_vetted_ || (pages_vetted_ = !needs_vetting(storage_)); }
+
   static void describe_work(Instance& instance, NodeStatus& status) {
     const txn::DatabaseStatistics statistics = instance.database().statistics();
     status.rollbacks = statistics.rollbacks;
@@ -423,6 +428,7 @@ class RunningNode final : public Node {
   std::array<Task, 2> vetting_;
   Task origin_duty_;
   SelfCheck self_check_;
+  std::atomic<bool> pages_vetted_ = false;
   Mutex stop_mutex_;
   Mutex members_mutex_;  // Two requests at once must not each count on the other's copy.
   Mutex switchover_mutex_;

@@ -107,7 +107,7 @@ def test_a_standby_whose_pages_differ_is_not_elected(new_shard):
     assert shard.sql(BALANCE) == [(150,)]
 
 
-def test_after_a_rollback_only_an_operator_elects_a_standby_that_is_not_compared_yet(new_shard):
+def rolled_back_and_comparing(new_shard, *nodes):
     shard = new_shard().up(settings=[STEADY])
     open_account(shard)
     shard.run("restore-point", "good")
@@ -116,16 +116,36 @@ def test_after_a_rollback_only_an_operator_elects_a_standby_that_is_not_compared
     shard.run("status", "--wait", "90s")
     if shard.primary() != "n1":
         shard.run("switchover", "--to", "n1")
-    for node in ("n2", "n3"):
+    for node in nodes:
         shard.run("cluster", "stop", node)
         (shard.dir / node / "pages-vetted").unlink()
         shard.run("cluster", "start", node, env={"TIDELINE_FAULTS": "vetting.step=fail"}, check=False)
-    for node in ("n2", "n3"):
+    for node in nodes:
         eventually("it compares", lambda node=node: "comparing its pages" in shard.reason(node))
+    return shard
+
+
+def test_a_plain_failover_takes_a_standby_that_has_passed_over_one_with_a_longer_log(new_shard):
+    shard = rolled_back_and_comparing(new_shard, "n2")
+    shard.run("pause")
+    shard.run("cluster", "stop", "n3")
+    shard.sql("UPDATE account SET balance = 150")
+    shard.run("cluster", "stop", "n1")
+    shard.run("cluster", "start", "n3", check=False)
+    eventually("n3 has opened its log", lambda: position(shard.node("n3")["flushed_lsn"] or "0/0"))
+    assert position(shard.node("n2")["flushed_lsn"]) > position(shard.node("n3")["flushed_lsn"])
+    shard.run("failover", "--without", "n1", "--yes")
+    assert shard.primary() == "n3"
+    assert shard.sql(BALANCE, node="n3") == [(150,)]
+
+
+def test_after_a_rollback_only_an_operator_elects_a_standby_that_is_not_compared_yet(new_shard):
+    shard = rolled_back_and_comparing(new_shard, "n2", "n3")
     shard.sql("UPDATE account SET balance = 150")
     shard.kill("n1")
     eventually("it is gone", lambda: shard.node("n1")["state"] == "down")
     await_refusal_to_lead(shard, "failover --to")
+    assert "have not been compared" in shard.refusal("failover", "--yes")
     shard.run("failover", "--to", "n2", "--yes")
     shard.await_state("n2", "primary")
     assert shard.sql(BALANCE, node="n2") == [(150,)]

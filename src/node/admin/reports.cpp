@@ -236,6 +236,7 @@ Json json_of(const NodeStatus& status) {
       {"data_bytes", status.pages.disk_bytes + status.kept_log.disk_bytes},
       {"kept_log_bytes", status.kept_log.disk_bytes},
       {"absent_bytes", status.pages.absent_bytes},
+      {"pages_vetted", status.pages_vetted},
       {"fetch_error", text_or_null(status.fetch_error)},
       {"read_only", status.read_only},
       {"sessions", status.sessions},

@@ -118,7 +118,8 @@ struct NodeStatus {
   bool lacks_second_repo = false;  // The shard has one, and this node's file does not.
   PageStatistics pages{};
   bool read_only = false;
-  std::string fetch_error;  // See OriginLink::trouble().
+  bool pages_vetted = false;  // See duties/page_vetting.h.
+  std::string fetch_error;    // See OriginLink::trouble().
   KeptStatistics kept_log;
   std::uint64_t sessions = 0;
   Histogram::Counts commit_times;
