@@ -15,12 +15,24 @@ Two ways to lose a saved write met in one place: the look for a primary that has
 |---|---|
 | Give the read 15 s more | Any limit on the whole read only moves the loss. With 10 s a request, the scripts in the simulator need well over that |
 | No limit but the store's own | Safe, but a dead mount then delays a start by 30 s for each look, and S3 by whatever its retries take |
-| **Limit the silence** | The repository is away once it has answered no request for 15 s. One class replaced seven limits between 1 s and 1 min |
+| Limit the silence | The repository is away once it has answered no request for 15 s. One class replaced seven limits between 1 s and 1 min |
 
 It applies to the notices, to the archive wherever that may be the only witness, to both repositories, and to `recover-etcd` and forced failovers.
 There a slow repository had also been called unreadable, with the advice to give it up.
 
 The first try counted only the calls that go through the store's own wrappers. The tally asks for sizes directly, so two slow requests in a row looked like 20 s of silence, and the scripts with 10 s a request lost the payment.
+
+A limit on silence still lost that payment when one listing took over 15 s, since a listing is one request.
+
+| Option | Result |
+|---|---|
+| Count each listed name as an answer | One call that reads a folder's names, or one page from S3, may take as long |
+| Ask for the identity beside the listing | On a mount that serves one call at a time, it waits behind the listing |
+| Never go on without the repository | Every power cut would need an operator while the repository is down |
+| **Limit only the request for the identity** | A repository that has answered is there. If the store gives up on a later request, the election waits and tries again, and silence then no longer counts as absence |
+
+A folder's listing also gets new patience with each name, so that a long one ends. The scripts are `SlowListing` in `tests/simulation/roles_test.cpp`.
+A repository that needs over 15 s for its first small read still cannot be told from a dead one.
 
 Two looks stay brief. One is at the archive while other proofs rule a rival out. The other follows the loss of one machine, when most of etcd ran on, since that failover must not wait for a repository that hangs.
 The old witness makes that one safe.

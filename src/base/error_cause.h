@@ -13,6 +13,7 @@ enum class ErrorCause : std::uint8_t {
   kColdStorage,        // The object is intact, but must be fetched back before it can be read.
   kArchiveGap,         // A part of the archived log is missing or damaged.
   kOldCopy,            // The place holds an earlier state of the repository.
+  kUnfinishedLook,     // The repository is there, and a request to it was given up.
   kRightLacking,       // The credentials are good, and do not allow this request.
   kCredentialsLapsed,
   kNodeBusy,  // A limit that all sessions share is reached, so the same request may succeed later.

@@ -47,8 +47,9 @@ class Forgetting {
     for (Host* member : members_) member->down_until = {};
   }
 
-  void require_that_nobody_leads() {
+  void require_that_nobody_leads(const std::function<void()>& at_each_look = [] {}) {
     const auto none_leads = [&] {
+      at_each_look();
       return std::ranges::none_of(members_, [](const Host* host) { return host->is(NodeState::kPrimary); });
     };
     script_.keep("nobody leads without the payment", none_leads, 1min);
@@ -114,6 +115,79 @@ TEST_P(SlowRepository, OnlyDelaysASingleNodeAfterACrash) {
     script.slow_repository_down(GetParam());
     script.start(script.node("n1"));
     script.await("n1 leads", [&] { return script.node("n1").is(NodeState::kPrimary); }, 100 * GetParam());
+    require_the_payment(script);
+  });
+}
+
+// Each name in a listing takes so long. With the longer time, no listing ever ends.
+class SlowListing : public testing::TestWithParam<Duration> {
+ protected:
+  static void slow_listings_down() {
+    world().at_fault_point = [delay = GetParam(), before = world().at_fault_point](std::string_view point) {
+      if (point == "repo.store.listed_name") pass(delay);
+      return before(point);
+    };
+  }
+
+  static bool says_that_it_waits(Script& script) {
+    return std::ranges::any_of(script.shard.hosts, [](const Host& host) {
+      return host.status && host.status->reason.contains("waiting for the repository, which is slow");
+    });
+  }
+
+  static void require_a_wait(Script& script, Forgetting& forgetting) {
+    slow_listings_down();
+    bool said_so = false;
+    for (int minute = 0; minute < 3; ++minute) {
+      forgetting.require_that_nobody_leads([&] { said_so = said_so || says_that_it_waits(script); });
+    }
+    if (!said_so) broken("silent wait", "no node says that it waits for the repository");
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Roles, SlowListing, testing::Values(20s, 1h));
+
+TEST_P(SlowListing, HidesNoChangeOfMembers) {
+  play_script({}, [](Script& script) {
+    Forgetting forgetting(script);
+    forgetting.cut_the_standbys_off();
+    remove_the_standbys(script);
+    script.sql(kPay);
+    script.await_archive();
+    forgetting.put_back();
+    require_a_wait(script, forgetting);
+  });
+}
+
+TEST_P(SlowListing, HidesNothingThatThePrimaryOfAPairSavedAlone) {
+  play_script({.zones = {"", ""}}, [](Script& script) {
+    Forgetting forgetting(script);
+    forgetting.cut_the_standbys_off();
+    script.set_repository_away(true);
+    remove_the_standbys(script);
+    script.set_repository_away(false);
+    script.sql(kPay);
+    script.await_archive();
+    forgetting.put_back();
+    require_a_wait(script, forgetting);
+  });
+}
+
+TEST_P(SlowListing, DelaysAnElectionUntilItEndsOrTheRepositoryIsGivenUp) {
+  play_script({.zones = {"", ""}}, [](Script& script) {
+    script.sql(kCreate);
+    script.sql(kPay);
+    script.await_archive();
+    for (Host* member : script.shard.members()) Script::power_off(*member);
+    ++script.shard.etcd.restarts;
+    slow_listings_down();
+    for (Host* member : script.shard.members()) script.start(*member);
+    script.await("a node says that it waits", [&] { return says_that_it_waits(script); });
+    if (GetParam() == 1h) {
+      (void)script.command("failover", script.node("n1"),
+                           [](Node& node) { return node.failover(Losses{.repository = true}, {}); });
+    }
+    const auto leads = [](const Host& host) { return host.is(NodeState::kPrimary); };
+    script.await("a node leads", [&] { return std::ranges::any_of(script.shard.hosts, leads); }, 30min);
     require_the_payment(script);
   });
 }

@@ -3,6 +3,7 @@
 #include "node/common/time_limit.h"
 #include "node/config/repo_settings.h"
 #include "node/repository/last_place.h"
+#include "repo/store/notices.h"
 #include "repo/upkeep/mirror.h"
 
 namespace tideline {
@@ -57,6 +58,15 @@ void RepositoryLink::use_reloaded() {
   if (repository_) repository_->reload(repository_options(swapped ? other : *reloaded_));
   const Config& of_second = swapped ? *reloaded_ : other;
   if (second_ && of_second.repo == second_->url()) second_->reload(repository_options(of_second));
+}
+
+Result<std::set<std::uint64_t>> read_all_notices(const RepositoryLink& link, const std::stop_token& stop) {
+  std::set<std::uint64_t> notices;
+  TRY(link.look(WhichRepo::kFirst).take(*link.repository(), stop, [&]() -> Result<> {
+    notices = TRY(repo::read_notices(*link.repository(), stop));
+    return {};
+  }));
+  return notices;
 }
 
 }  // namespace tideline

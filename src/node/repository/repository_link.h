@@ -2,6 +2,7 @@
 
 #include "node/config/shard_settings.h"
 #include "node/repository/tally_keeper.h"
+#include "node/repository/whole_look.h"
 #include "repo/store/repository.h"
 
 namespace tideline {
@@ -27,6 +28,9 @@ class RepositoryLink {
   [[nodiscard]] const std::shared_ptr<repo::Repository>& one(WhichRepo which) const {
     return which == WhichRepo::kFirst ? repository_ : second_;
   }
+  [[nodiscard]] WholeLook& look(WhichRepo which) const {
+    return which == WhichRepo::kFirst ? look_ : look_at_second_;
+  }
   [[nodiscard]] TallyKeeper& tally_keeper() const { return *tally_keeper_; }
   // Fails while the first one hangs for this node, which should then leave its work to another.
   [[nodiscard]] Result<> require_no_hang() const;
@@ -39,7 +43,13 @@ class RepositoryLink {
   Mutex reloading_;  // Also held while the next two are set.
   std::shared_ptr<repo::Repository> repository_;
   std::shared_ptr<repo::Repository> second_;
+  mutable WholeLook look_;
+  mutable WholeLook look_at_second_;
   std::optional<Config> reloaded_ GUARDED_BY(reloading_);
 };
+
+// Requires a repository. Its errors are those of a WholeLook.
+[[nodiscard]] Result<std::set<std::uint64_t>> read_all_notices(const RepositoryLink& link,
+                                                               const std::stop_token& stop);
 
 }  // namespace tideline

@@ -8,9 +8,8 @@ namespace tideline {
 
 inline constexpr Duration kLongestRepositorySilence = 15s;
 
-// A stop that is requested with `stop`, or once the repository has answered no request for that long. A limit
-// on the whole of a read would take a slow repository for an absent one, and whoever goes on without an
-// absent one would then pass over what it holds.
+// A stop that is requested with `stop`, or once the repository has answered no request for that long. One
+// long request looks like silence too, so whoever goes on without an absent repository needs a WholeLook.
 class SilenceLimit {
  public:
   SilenceLimit(const repo::Repository& repository, const std::stop_token& stop)

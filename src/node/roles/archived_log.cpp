@@ -4,7 +4,6 @@
 
 #include "base/logging.h"
 #include "node/common/time_limit.h"
-#include "node/repository/silence_limit.h"
 #include "repo/archive/claim.h"
 #include "repo/restore/end_witnesses.h"
 
@@ -31,7 +30,6 @@ ArchivedLog vouched_for(const repo::EndWitnesses& witnesses, const repo::Archive
 
 Result<Glance> read(repo::Repository& repository, const ShardRecord& record, const History& known,
                     Witnesses wanted, const std::stop_token& stop) {
-  TRY(repository.connect(stop));
   const repo::EndWitnesses witnesses = TRY(read_witnesses(repository, wanted, stop));
   repo::ArchiveIndex index =
       TRY(repo::own_archive(repository, {record.timeline, known, record.last_cut()}, stop));
@@ -44,13 +42,14 @@ Result<Glance> read(repo::Repository& repository, const ShardRecord& record, con
                 vouched_for(witnesses, index, end)};
 }
 
-Result<Glance> read_unless_silent(repo::Repository& repository, const ShardRecord& record,
+Result<Glance> read_unless_silent(WholeLook& look, repo::Repository& repository, const ShardRecord& record,
                                   const History& known, Witnesses wanted, const std::stop_token& stop) {
-  const SilenceLimit over(repository, stop);
-  Result<Glance> archive = read(repository, record, known, wanted, over.token());
-  if (!archive && over.token().stop_requested() && !stop.stop_requested())
-    return fail(ErrorCode::kTimeout, "{} does not answer", repository.url());
-  return archive;
+  Glance seen;
+  TRY(look.take(repository, stop, [&]() -> Result<> {
+    seen = TRY(read(repository, record, known, wanted, stop));
+    return {};
+  }));
+  return seen;
 }
 
 auto unreadable(std::string_view what, const Error& error, std::string_view flag) {
@@ -80,7 +79,8 @@ Result<ArchivedLog> account_for_archive(repo::Repository* repository, const Shar
                                         const History& known, Reports reports, const Losses& losses,
                                         const std::stop_token& stop) {
   if (repository == nullptr || losses.repository) return ArchivedLog();
-  const Result<Glance> seen = read_unless_silent(*repository, record, known, Witnesses::kAll, stop);
+  WholeLook look;
+  const Result<Glance> seen = read_unless_silent(look, *repository, record, known, Witnesses::kAll, stop);
   // A damaged pulse stops no such command: its only other way on would give up the log that is there too.
   Result<ArchivedLog> archive = seen ? Result<ArchivedLog>(seen->archive) : fail(seen.error());
   for (const NodeReport& report : reports) {
@@ -101,7 +101,8 @@ Result<FurthestArchive> account_for_archives(const RepositoryLink& link, const S
       TRY(account_for_archive(link.repository().get(), record, known, reports, losses, stop)),
       link.repository()};
   if (!link.second() || losses.second_repository) return first;
-  const Result<Glance> seen = read_unless_silent(*link.second(), record, known, Witnesses::kPulses, stop);
+  const Result<Glance> seen = read_unless_silent(link.look(WhichRepo::kSecond), *link.second(), record, known,
+                                                 Witnesses::kPulses, stop);
   if (!seen) return unreadable("the second repository", seen.error(), "--without-second-repository");
   const std::optional<ArchivedLog> further = carried_on(first.log, seen->archive, record);
   return further ? FurthestArchive{*further, link.second()} : std::move(first);
@@ -111,23 +112,21 @@ Glances glance_at_archives(Links& links, const ShardRecord& record, const Histor
                            const std::stop_token& stop) {
   std::optional<TimeLimit> brief;
   if (time == GlanceTime::kBrief) brief.emplace(links.config.failover_timeout, stop);
-  const auto glance = [&](repo::Repository& repository) {
-    auto archive =
-        read_unless_silent(repository, record, known, Witnesses::kPulses, brief ? brief->token() : stop);
-    return archive ? std::optional(*std::move(archive)) : std::nullopt;
-  };
   Glances seen;
   if (!links.repo.repository()) return seen;
-  ArchivedLog second;
+  std::array<Result<Glance>, 2> both;
   const std::size_t count = links.repo.second() ? 2 : 1;
   (void)parallel_for("glance", count, count, [&](std::size_t index) -> Result<> {
-    if (index == 0) {
-      seen.first = glance(*links.repo.repository());
-    } else {
-      second = glance(*links.repo.second()).value_or(Glance()).proven;
-    }
+    const WhichRepo which = index == 0 ? WhichRepo::kFirst : WhichRepo::kSecond;
+    both.at(index) = read_unless_silent(links.repo.look(which), *links.repo.one(which), record, known,
+                                        Witnesses::kPulses, brief ? brief->token() : stop);
     return {};
   });
+  for (const Result<Glance>& one : both) {
+    if (!brief && failed_for(ErrorCause::kUnfinishedLook, one)) seen.unfinished = one.error();
+  }
+  if (both[0]) seen.first = *both[0];
+  const ArchivedLog second = both[1].value_or(Glance()).proven;
   if (seen.first) seen.proven = seen.first->proven;
   seen.proven = carried_on(seen.proven, second, record).value_or(seen.proven);
   return seen;

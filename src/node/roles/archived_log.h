@@ -38,11 +38,13 @@ struct Glance {
 struct Glances {
   std::optional<Glance> first;  // Nothing unless it answers in time.
   ArchivedLog proven;           // By either repository.
+  // One is there, but too slow to tell what it holds. Never after a brief glance.
+  std::optional<Error> unfinished;
 };
 
 enum class GlanceTime : bool {
   kBrief,          // For `failover_timeout`. Only where something else proves that no write is passed over.
-  kWhileItAnswers  // See SilenceLimit.
+  kWhileItAnswers  // See WholeLook.
 };
 
 // For a step that gives up nothing as far as the members and the record know, and so must not depend on the

@@ -5,6 +5,7 @@
 #include "node/config/settings.h"
 #include "node/roles/archived_log.h"
 #include "node/roles/campaign.h"
+#include "node/roles/repository_wait.h"
 #include "node/roles/rival_check.h"
 #include "node/roles/saved_mark.h"
 #include "node/roles/stop_note.h"
@@ -136,9 +137,13 @@ Result<> check_witnesses(Standing& standing, Links& links, const ShardRecord& re
     const bool may_be_only_witness =
         is_single ? !is_end_known(links, record, standing.report(), stop)
                   : (may_have_been_single || !lost.empty()) && ask_etcd(links, record, stop).members.empty();
-    const Glances glances =
-        glance_at_archives(links, record, standing.report().history,
-                           may_be_only_witness ? GlanceTime::kWhileItAnswers : GlanceTime::kBrief, stop);
+    const Glances glances = [&] {
+      const Task explained = may_be_only_witness ? explain_repository_wait(standing) : Task();
+      return glance_at_archives(links, record, standing.report().history,
+                                may_be_only_witness ? GlanceTime::kWhileItAnswers : GlanceTime::kBrief, stop);
+    }();
+    if (glances.unfinished && !record.cut_is_pending())
+      return fail(ErrorCode::kUnavailable, "{} ({})", kWaitingForSlowRepository, glances.unfinished->message);
     const std::optional<Glance>& seen = glances.first;
     const auto witness = [&](Reports reports) {
       if (is_single && (!seen || seen->unsure))

@@ -3,9 +3,7 @@
 #include <ranges>
 
 #include "base/logging.h"
-#include "node/repository/silence_limit.h"
 #include "node/roles/archived_log.h"
-#include "repo/store/notices.h"
 #include "shard/notice.h"
 #include "shard/rivals.h"
 #include "shard/sync_set.h"
@@ -38,14 +36,24 @@ std::uint64_t last_announced(const Notices& notices) {
 bool goes_without_repository(Links& links, const Losses& losses, const std::stop_token& stop) {
   const auto& repository = links.repo.repository();
   if (!repository || losses.repository || !losses.members.empty()) return false;
-  const SilenceLimit limit(*repository, stop);
-  return !repository->connect(limit.token()) || !repository->read_shard_id(limit.token());
+  const Result<> seen = links.repo.look(WhichRepo::kFirst).greet(*repository, stop);
+  return !seen && !failed_for(ErrorCause::kUnfinishedLook, seen);
+}
+
+Result<ArchivedLog> read_archives_unless_away(Links& links, const ShardRecord& record, const History& known,
+                                              const std::stop_token& stop) {
+  const Glances seen = glance_at_archives(links, record, known, GlanceTime::kWhileItAnswers, stop);
+  if (!seen.unfinished) return seen.proven;
+  return fail(ErrorCode::kUnavailable,
+              "the archive may hold saved writes, and {}. Retry, or if it is gone for good, pass "
+              "--without-repository or --without-second-repository",
+              seen.unfinished->message);
 }
 
 Result<Notices> read_repositorys_notices(Links& links, const Losses& losses, const std::stop_token& stop) {
   const auto& repository = links.repo.repository();
   if (!repository || losses.repository) return Notices();
-  Result<Notices> notices = repo::read_notices(*repository, SilenceLimit(*repository, stop).token());
+  Result<Notices> notices = read_all_notices(links.repo, stop);
   if (notices) return notices;
   return fail(ErrorCode::kUnavailable,
               "the repository may know of later members, and cannot be read: {}. Bring it back, or if it is "
@@ -137,8 +145,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   const std::array own{standing.report()};
   const ArchivedLog archive =
       losses.members.empty() && !losses.repository && !losses.second_repository
-          ? glance_at_archives(links, known, own[0].history, GlanceTime::kWhileItAnswers, standing.stopping())
-                .proven
+          ? TRY(read_archives_unless_away(links, known, own[0].history, standing.stopping()))
           : TRY(account_for_archives(links.repo, known, own[0].history, own, losses, standing.stopping()))
                 .log;
   const Notices notices =

@@ -2,8 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "node/repository/silence_limit.h"
-#include "repo/store/notices.h"
+#include "node/roles/repository_wait.h"
 #include "runtime/promise.h"
 #include "shard/notice.h"
 #include "shard/rivals.h"
@@ -50,8 +49,8 @@ class Witnesses {
     if (!links_.repo.repository()) return notices_.keep(std::nullopt);
     reader_ = start_task("notice-reader", [this, reports, decides](const std::stop_token& done) {
       const EitherStop either(stop_, done);
-      const SilenceLimit limit(*links_.repo.repository(), either.token());
-      const Result<Notices> read = repo::read_notices(*links_.repo.repository(), limit.token());
+      const Result<Notices> read = read_all_notices(links_.repo, either.token());
+      is_slow_ = failed_for(ErrorCause::kUnfinishedLook, read);
       notices_.keep(read ? std::optional(*read) : std::nullopt);
       if (decides && read && !has_rivals_notice(*read, record_, reports)) settled_.source().request_stop();
     });
@@ -61,6 +60,9 @@ class Witnesses {
   [[nodiscard]] std::optional<Notices> repositorys_notices(Instant deadline = kNever) const {
     return notices_.wait_until(deadline) ? notices_.get() : std::nullopt;
   }
+
+  // Whether it gave no notices although it is there.
+  [[nodiscard]] bool repository_is_slow() const { return is_slow_; }
 
   [[nodiscard]] RanOn ask_etcd() const {
     return links_.records.continuity().ran_on(
@@ -73,6 +75,7 @@ class Witnesses {
   const std::stop_token stop_;
   const EitherStop settled_;
   const Promise<std::optional<Notices>> notices_;
+  std::atomic<bool> is_slow_ = false;
   Task reader_;
 };
 
@@ -130,8 +133,13 @@ Result<> rule_out_lone_rival(Standing& standing, Links& links, const ShardRecord
       most_restarted && !account_for_members(unheard_members(record, reports), {.members = lost});
   const bool needs_repository =
       links.repo.repository() && has_no_other_witness(links.config, record, reports, ran_on);
-  const std::optional<Notices> notices =
-      witnesses.repositorys_notices(most_restarted || needs_repository ? kNever : glance_ends);
+  const bool awaits_repository = most_restarted || needs_repository;
+  const std::optional<Notices> notices = [&] {
+    const Task explained = awaits_repository ? explain_repository_wait(standing) : Task();
+    return witnesses.repositorys_notices(awaits_repository ? kNever : glance_ends);
+  }();
+  if (awaits_repository && witnesses.repository_is_slow() && !record.cut_is_pending())
+    return fail(ErrorCode::kUnavailable, "{}", kWaitingForSlowRepository);
   if (needs_repository && !notices) {
     return fail(
         ErrorCode::kUnavailable,

@@ -31,6 +31,8 @@ std::atomic<std::size_t> abandoned_calls = 0;
 
 // Set once the caller has run out of patience. It goes on, and may reuse its memory and its keys.
 using GivenUp = std::atomic<bool>;
+// Raised by a call that takes many steps. The caller's patience begins anew with each.
+using Progress = std::atomic<std::uint64_t>;
 
 // A system call on a dead network mount cannot be interrupted, so it runs on a thread that the caller can
 // walk away from. While other calls end, the folder is only slow, and gets much longer.
@@ -42,7 +44,7 @@ class Calls {
 
   // `work` must own all that it uses.
   template <class Work, class Outcome = std::invoke_result_t<Work, const GivenUp&>>
-  Outcome run(const std::stop_token& stop, Work work) {
+  Outcome run(const std::stop_token& stop, Work work, const Progress* progress = nullptr) {
     struct Call {
       Mutex mutex;
       CondVar finished;
@@ -71,9 +73,11 @@ class Calls {
     for (int steps = 0, silent = 0; steps < kMostSteps && silent < kSilentSteps && !stop.stop_requested();
          ++steps) {
       const std::uint64_t ended = shared_->ended;
+      const std::uint64_t done = progress != nullptr ? progress->load() : 0;
       if (call->finished.wait_for(lock, stop, step_, [&] { return call->outcome.has_value(); }))
         return *std::move(call->outcome);
       silent = shared_->ended == ended ? silent + 1 : 0;
+      if (progress != nullptr && *progress != done) steps = silent = 0;
     }
     if (call->outcome) return *std::move(call->outcome);  // It ended before the first wait.
     call->abandoned = true;
@@ -182,7 +186,7 @@ class Folder {
 
   // A name that cannot be found may have been replaced, or have gone with its disk. So the names are read
   // again, until all of one reading have been examined.
-  Result<Listing> list(const std::string& folder) {
+  Result<Listing> list(const std::string& folder, Progress& progress) {
     TRY(fault_point("repo.store"));
     std::map<std::string, PathFacts> examined;
     std::map<std::string, int> misses;
@@ -199,6 +203,7 @@ class Folder {
             continue;
           }
           examined[name] = TRY(facts);
+          ++progress;
         }
         const PathFacts& facts = examined[name];
         facts.folder ? listing.folders.push_back(name) : listing.objects.push_back({name, facts.bytes});
@@ -357,7 +362,10 @@ class FolderStore final : public Store {
   }
   Result<Listing> list_in_shares(const std::string& name, const std::stop_token& stop,
                                  std::span<const std::string> /*shares*/) override {
-    return calls_.run(stop, [name, folder = folder_](const GivenUp&) { return folder->list(name); });
+    const auto progress = std::make_shared<Progress>();
+    return calls_.run(
+        stop, [name, progress, folder = folder_](const GivenUp&) { return folder->list(name, *progress); },
+        progress.get());
   }
   Result<std::uint64_t> remove_all(std::span<const std::string> keys, const std::stop_token& stop) override {
     return calls_.run(stop, [keys = std::vector(keys.begin(), keys.end()), folder = folder_](

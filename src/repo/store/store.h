@@ -134,6 +134,8 @@ class Store {
   }
   // Rises for as long as the place answers reads and puts, however slowly.
   [[nodiscard]] std::uint64_t answers() const { return answers_; }
+  // Rises with each of them that was given up, or turned away for now.
+  [[nodiscard]] std::uint64_t unanswered() const { return unanswered_; }
   // Whether a call was given up for lack of an answer, and none has ended since.
   [[nodiscard]] virtual bool hangs() const { return false; }
   virtual void use_credentials(const S3Options& /*options*/) {}
@@ -144,6 +146,7 @@ class Store {
   template <class T>
   Result<T> counted(Result<T> outcome) {
     if (outcome || outcome.error().code == ErrorCode::kNotFound) ++answers_;
+    if (!outcome && outcome.error().code == ErrorCode::kUnavailable) ++unanswered_;
     return outcome;
   }
 
@@ -157,6 +160,7 @@ class Store {
 
   std::atomic<Instant> denied_until_{};
   std::atomic<std::uint64_t> answers_ = 0;
+  std::atomic<std::uint64_t> unanswered_ = 0;
 };
 
 }  // namespace tideline::repo
