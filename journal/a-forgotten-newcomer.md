@@ -78,3 +78,18 @@ The primary still judged by the record of the pair, so the newcomer was no suspe
 - After a restart of most of etcd, a repository that hangs delays the first election by 15 s.
 - A node that is removed or replaced while it is silent must stay off. The notices still catch most such returns.
 - A machine that is put back to when it was the only node is still a single node's machine that goes back. It leads without the repository if that copy is from after a clean stop and etcd runs elsewhere, or from before the first archived log.
+
+## Why a removed node must stay off
+
+A removed node that reads etcd even once keeps that record in its folder, and never goes by an older one. So the danger is a node that hears nothing between its removal and the moment at which etcd goes back.
+Its disk and its memory are then those of a standby that was only cut off. These remedies were reasoned through, and none was built:
+
+| Option | Why not |
+|---|---|
+| Refuse to remove or replace a silent node | No dead node could ever be replaced |
+| Revoke its certificate | The list of revoked ones is in etcd, and goes back with it |
+| Wait for the repository if no member's process is the recorded one | Every power cut would then wait for the repository. A node that was cut off, and never restarted, would still pass |
+| Wait for it whenever a member of etcd has restarted | That is the attempt which left the shard without a failover when one machine was lost while the repository hung |
+| Let a standby vote without the repository only if it heard the primary in the last few seconds | The rule about rivals would then rest on clocks, which stand still in a paused machine |
+
+So removing a silent node is a declaration that it stays off, as `failover --without` is.
