@@ -23,7 +23,7 @@ if ((EUID != 0)); then
 fi
 
 echo "Installing ${missing[*]}"
-# Only the programs of etcd, PostgreSQL and Prometheus are needed, so keep their packages from starting servers.
+# Only the programs of etcd, PostgreSQL, PgBouncer and Prometheus are needed, so keep their packages from starting servers.
 policy=/usr/sbin/policy-rc.d
 if [[ ! -e $policy ]]; then
   trap 'rm -f "$policy"' EXIT
@@ -36,7 +36,7 @@ apt-get install -y -qq --no-install-recommends -o DPkg::Lock::Timeout=300 "${mis
 for package in "${missing[@]}"; do
   case $package in
     etcd-server) systemctl disable etcd 2>/dev/null || true ;;
-    prometheus) systemctl disable prometheus 2>/dev/null || true ;;
+    pgbouncer | prometheus) systemctl disable "$package" 2>/dev/null || true ;;
     postgresql-15) echo manual >/etc/postgresql/15/main/start.conf || true ;;
   esac
 done

@@ -15,6 +15,7 @@ void add_backup_report_commands(Command backup);
 void add_restore_commands(Command program);  // restore, restore-point
 void add_repair_commands(Command program);   // rewind, resync, discarded
 void add_member_commands(Command program);   // node ...
+void add_restart_command(Command program);
 void add_log_command(Command program);
 void add_rollback_command(Command program);
 void add_salvage_command(Command program);

@@ -6,6 +6,7 @@
 #include "cli/output.h"
 #include "cli/shard_kit.h"
 #include "cli/shard_link.h"
+#include "cli/switchover.h"
 #include "node/config/units.h"
 #include "shard/losses.h"
 
@@ -14,6 +15,7 @@ namespace {
 
 struct Flags : FailoverWish {
   ShardChoice shard;
+  Duration drain{};
   bool yes = false;
   bool json = false;
 };
@@ -44,8 +46,8 @@ Result<> switchover(const Flags& flags) {
   const NodeView* primary = TRY(survey.require_primary());
   if (!flags.to.empty()) TRY(survey.require_answering(flags.to));
   const Instant began = now();
-  const Json result = TRY(link.call_with_progress(primary->member, "switchover", {{"to", flags.to}}));
-  return report_new_primary(flags, link, survey, result.at("primary"), began);
+  return report_new_primary(flags, link, survey, TRY(switch_over(link, *primary, flags.to, flags.drain)),
+                            began);
 }
 
 Result<> failover(const Flags& flags) {
@@ -135,8 +137,9 @@ void add_role_commands(Command program) {
     return program.add(name, summary, examples).shard(flags.shard).json(flags.json);
   };
   add("switchover", "Drain the primary and hand its role over. No commit is left in doubt",
-      {"tideline switchover", "tideline switchover --to n3"})
+      {"tideline switchover", "tideline switchover --to n3 --drain 30s"})
       .option("--to NODE", flags.to, "The new primary; by default the best standby")
+      .option("--drain DURATION", flags.drain, "How long open transactions may take to end; 500ms by default")
       .run([&flags] { return switchover(flags); });
   add("failover", "Force a new primary. Shows what may be lost, and asks",
       {"tideline failover", "tideline failover --without n1", "tideline failover --accept-data-loss"})

@@ -5,6 +5,7 @@
 
 #include "base/error_cause.h"
 #include "cli/commands.h"
+#include "cli/fleet.h"
 #include "cli/old_copy.h"
 #include "cli/output.h"
 #include "cli/slow_commits.h"
@@ -20,7 +21,6 @@ constexpr Duration kRepositoryPatience = 2500ms;
 constexpr Duration kInspectionTime = 300ms;
 constexpr Duration kInspectionTimeForUnseen = 1500ms;
 constexpr std::size_t kLossesNamed = 3;
-constexpr std::size_t kShardsAtOnce = 16;
 
 std::string conninfo_value(const std::string& text) {
   if (!text.empty() && text.find_first_of(" \t\r\n'\\") == std::string::npos) return text;
@@ -229,104 +229,50 @@ Json shard_report(const ShardLink& link, const Survey& survey) {
   return report;
 }
 
-Json line_of_shard(const std::string& name, const ShardRecord& record) {
-  return {{"shard", name},
-          {"primary", record.primary},
-          {"timeline", record.timeline.number},
-          {"nodes", record.members.size()},
-          {"sync_set", record.sync_set},
-          {"paused", record.paused},
-          {"electing", record.electing()},
-          {"serving", nullptr},
-          {"problems", nullptr}};
-}
-
-// Other shards have other credentials, and perhaps another etcd, so their nodes are heard only if `--also`
-// names them.
-Result<Json> all_shards(const ShardLink& own, const std::vector<std::string>& other_files) {
-  std::vector<ShardLink> links = {own};
-  for (const std::string& file : other_files)
-    links.push_back(TRY(ShardLink::open(ShardChoice{.config = file})));
-  std::vector<Json> lines(links.size());
-  std::vector<std::string> ids(links.size());
-  TRY(parallel_for("status", kShardsAtOnce, links.size(), [&](std::size_t index) -> Result<> {
-    const Config& config = links[index].config();
-    const Survey survey = links[index].survey();
-    Json& line = lines[index] = line_of_shard(config.shard, survey.record.value_or(ShardRecord{}));
-    ids[index] = survey.record ? survey.record->id : "";
-    line["nodes"] = survey.nodes.size();
-    line["serving"] = std::ranges::count_if(survey.nodes, &NodeView::serves);
-    line["problems"] = status_report(links[index], survey).at("problems");
-    return {};
-  }));
-  for (std::size_t index = ids.size(); index-- > 0;) {
-    const bool named_before =
-        !ids[index].empty() && std::ranges::count(std::span(ids).first(index), ids[index]) > 0;
-    if (named_before) lines.erase(lines.begin() + static_cast<std::ptrdiff_t>(index));
-  }
-  // If etcd is away, the first line says so.
-  for (const ShardRecord& record : own.store().list().value_or(std::vector<ShardRecord>())) {
-    if (std::ranges::count(ids, record.id) == 0) lines.push_back(line_of_shard(record.name, record));
-  }
-  std::ranges::stable_sort(lines, {}, [](const Json& line) { return line.at("shard").get<std::string>(); });
-  return Json(lines);
-}
-
-std::string draw_all_shards(const Json& lines) {
-  Table table({"SHARD", "PRIMARY", "TIMELINE", "SYNC SET", "SERVING", "NOTES"});
-  for (const Json& line : lines) {
-    std::vector<std::string> notes;
-    if (line.at("problems").is_array()) {
-      notes = line.at("problems");
-    } else {
-      if (line.at("electing")) notes.emplace_back("An election is under way.");
-      if (line.at("paused")) notes.emplace_back("Automatic failover is paused.");
-    }
-    const std::string more = notes.size() > 1 ? fmt::format(" (and {} more)", notes.size() - 1) : "";
-    table.add({printable(line.at("shard").get<std::string>()), line.at("primary"), line.at("timeline").dump(),
-               fmt::format("{}", fmt::join(line.at("sync_set").get<Names>(), ",")),
-               fmt::format("{}/{}", line.at("serving").is_null() ? "?" : line.at("serving").dump(),
-                           line.at("nodes").dump()),
-               notes.empty() ? "" : paint(Colour::kYellow, printable(notes.front()) + more)});
-  }
-  return table.to_string();
-}
-
 struct Flags {
   ShardChoice shard;
   std::vector<std::string> other_files;
+  std::string fleet;
   Duration wait{};
   bool json = false;
   bool all = false;
   bool watch = false;
 };
 
+Result<> await_all_serving(const ShardLink& link, Instant deadline) {
+  std::vector<std::string> names;
+  for (const NodeView& node : link.survey().nodes) names.push_back(node.member.name);
+  // While an election's winner replays, all nodes serve as standbys.
+  for (Survey seen; (seen = TRY(link.await_serving(names, deadline))).primary() == nullptr; sleep_for(50ms)) {
+    if (now() > deadline) TRY(seen.require_primary());
+  }
+  return {};
+}
+
 Result<> status(const Flags& flags) {
-  const ShardLink link = TRY(ShardLink::open(flags.shard));
+  const bool all = flags.all || !flags.fleet.empty();
+  std::vector<ShardLink> links = TRY(open_shards(flags.shard, flags.fleet));
   if (flags.wait > Duration::zero()) {
     const Instant deadline = now() + flags.wait;
-    std::vector<std::string> names;
-    for (const NodeView& node : link.survey().nodes) names.push_back(node.member.name);
-    // While an election's winner replays, all nodes serve as standbys.
-    for (Survey seen; (seen = TRY(link.await_serving(names, deadline))).primary() == nullptr;
-         sleep_for(50ms)) {
-      if (now() > deadline) TRY(seen.require_primary());
+    for (const ShardLink& link : links) {
+      if (const Result<> serving = await_all_serving(link, deadline); !serving)
+        return fail(all ? serving.error().context(link.config().shard) : serving.error());
     }
   }
+  for (const std::string& file : flags.other_files) {
+    if (all) links.push_back(TRY(ShardLink::open(ShardChoice{.config = file})));
+  }
+  const ShardLink& link = links.front();
   const bool redraws = flags.watch && !flags.json && isatty(STDOUT_FILENO) != 0;
   do {
-    const auto report = flags.all ? all_shards(link, flags.other_files) : status_report(link, link.survey());
-    if (!report && !flags.watch) return fail(report.error());
+    const Json report = all ? fleet_report(links) : status_report(link, link.survey());
     if (redraws) std::fputs("\033[H\033[2J", stdout);
-    if (!report) {
-      note(report.error().message);
-    } else if (!flags.json) {
-      fmt::print("{}{}", flags.all ? draw_all_shards(*report) : draw_status(*report),
-                 flags.watch ? "\n" : "");
+    if (!flags.json) {
+      fmt::print("{}{}", all ? draw_fleet(report) : draw_status(report), flags.watch ? "\n" : "");
     } else if (flags.watch) {
-      fmt::print("{}", admin::line_of(*report));
+      fmt::print("{}", admin::line_of(report));
     } else {
-      print_json(*report);
+      print_json(report);
     }
     if (std::fflush(stdout) != 0) break;
   } while (flags.watch && sleep_for(1s, interruption()));
@@ -361,13 +307,14 @@ void add_status_command(Command program) {
   program
       .add("status", "Show roles, lag, timelines, backups and what needs attention",
            {"tideline status --dir /var/tmp/shard", "tideline status --watch",
-            "tideline status --json | jq -r .conninfo",
-            "tideline status --all --also ledger-02/shard.toml --also ledger-03/shard.toml"})
+            "tideline status --json | jq -r .conninfo", "tideline status --all",
+            "tideline status --fleet ledgers/"})
       .shard(flags.shard)
       .json(flags.json)
       .flag("--watch", flags.watch, "Refresh every second; with --json, one report a line")
       .option("--wait DURATION", flags.wait, "First wait until every node serves; fail if that takes longer")
       .flag("--all", flags.all, "A line for each shard in etcd")
+      .option("--fleet FOLDER", flags.fleet, "Like --all, with the problems of each shard in this folder")
       .option("--also FILE", flags.other_files,
               "With --all: another shard's settings, so that its nodes are asked too")
       .run([&flags] { return status(flags); });

@@ -102,6 +102,11 @@ void add_node_problems(std::vector<std::string>& problems, const Survey& survey,
   if (const Json why = node.status.value("/health/limping"_json_pointer, Json()); why.is_string()) {
     problems.push_back(fmt::format("{} limps: {}. Look at its machine.", name, why.get<std::string>()));
   }
+  if (node.status.value("holds_reads", false)) {
+    problems.push_back(fmt::format(
+        "{} is so far behind that its queries wait. Send them elsewhere, and look at its link and its disk.",
+        name));
+  }
   if (const std::string why = text_at(node, "refusing_writes"); !why.empty()) {
     problems.push_back(fmt::format("{} refuses writes: {}.", name, why));
   }

@@ -70,12 +70,13 @@ class RunningNode final : public Node {
         role_thread_(start_task(
             "role",
             [this](const std::stop_token&) { run_roles(storage_, standing_, links_, service_, repairs_); })),
-        page_check_(storage_, standing_, links_, service_, [this] { (void)RunningNode::switchover(""); }),
-        room_watch_(start_room_watch(storage_, standing_, links_, service_,
-                                     [this](const std::string& to) { return RunningNode::switchover(to); })),
-        fill_watch_(start_fill_watch(storage_, standing_, links_, repairs_,
-                                     [this](const std::string& to) { return RunningNode::switchover(to); })) {
-  }
+        page_check_(storage_, standing_, links_, service_, [this] { (void)RunningNode::switchover("", {}); }),
+        room_watch_(
+            start_room_watch(storage_, standing_, links_, service_,
+                             [this](const std::string& to) { return RunningNode::switchover(to, {}); })),
+        fill_watch_(start_fill_watch(storage_, standing_, links_, repairs_, [this](const std::string& to) {
+          return RunningNode::switchover(to, {});
+        })) {}
   RunningNode(const RunningNode&) = delete;
   RunningNode& operator=(const RunningNode&) = delete;
   ~RunningNode() override { RunningNode::stop(false); }
@@ -83,7 +84,7 @@ class RunningNode final : public Node {
   void stop(bool hand_over) override {
     const std::scoped_lock lock(stop_mutex_);
     if (!role_thread_.joinable()) return;
-    const bool handed_over = hand_over && switchover("");
+    const bool handed_over = hand_over && switchover("", {});
     // A switchover that fails lets clients in again.
     const std::unique_lock undisturbed(switchover_mutex_, std::try_to_lock);
     const std::optional<Lsn> drained_at =
@@ -113,6 +114,7 @@ class RunningNode final : public Node {
                       .time_until_full = housekeeping_.time_until_full(),
                       .last_rejoin = view.last_rejoin,
                       .sessions = service_.clients->stats().sessions};
+    status.incarnation = report.incarnation;
     status.members_need = storage_.needed_by_members();
     status.vitals = report.vitals;
     status.saving_stalled = standing_.saving_stalled();
@@ -167,10 +169,10 @@ class RunningNode final : public Node {
     return leader->settings()->change(changes, EitherStop(stop, leader.recalled()).token());
   }
 
-  Result<std::string> switchover(const std::string& to) override {
+  Result<std::string> switchover(const std::string& to, const Drain& drain) override {
     const std::unique_lock lock(switchover_mutex_, std::try_to_lock);
     if (!lock) return fail(ErrorCode::kConflict, "a switchover is already under way");
-    return hand_over(storage_, standing_, links_, service_, to);
+    return hand_over(storage_, standing_, links_, service_, to, drain);
   }
   Result<FailoverPlan> plan_failover(const Names& lost) override {
     return plan_forced_failover(standing_, links_, lost);
@@ -371,6 +373,7 @@ class RunningNode final : public Node {
     const txn::DatabaseStatistics statistics = instance.database().statistics();
     status.rollbacks = statistics.rollbacks;
     status.deadlocks = statistics.deadlocks;
+    status.read_delay = statistics.read_delay;
     status.readable_from = instance.database().history_start();
     if (const changes::SlotKeeper* keeper = instance.slots().keeper()) status.slots = keeper->slots();
     status.subscriptions = instance.subscriptions().activities();

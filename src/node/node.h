@@ -11,6 +11,7 @@
 #include "node/parts/repairs.h"
 #include "node/parts/settings_keeper.h"
 #include "node/parts/status.h"
+#include "node/roles/drain.h"
 #include "node/roles/rollback_request.h"
 #include "node/watches/holdups.h"
 #include "repair/rewind.h"
@@ -59,7 +60,8 @@ class Node {
 
   // On the primary. Drains, then hands over to `to`, or to the best standby when that is empty. Gives
   // the new primary's name once it is recorded.
-  [[nodiscard]] virtual Result<std::string> switchover(const std::string& to) = 0;
+  [[nodiscard]] virtual Result<std::string> switchover(const std::string& to, const Drain& drain) = 0;
+  [[nodiscard]] Result<std::string> switchover(const std::string& to) { return switchover(to, {}); }
   // On the node that is to lead. The plan changes nothing. An operator declares the disks of `lost` gone.
   [[nodiscard]] virtual Result<FailoverPlan> plan_failover(const Names& lost) = 0;
   // Without `accepted`, it gives up no saved write.

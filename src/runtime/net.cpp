@@ -194,6 +194,14 @@ class TcpStream final : public Stream {
     return state == TCP_CLOSE_WAIT || state == TCP_CLOSE;
   }
   Result<> await_input(Instant deadline) override { return socket_.wait(POLLIN, deadline); }
+  Result<bool> opens_with_handshake(Instant deadline) override {
+    constexpr char kHandshakeRecord = 22;  // RFC 8446, 5.1.
+    TRY(await_input(deadline));
+    char first = 0;
+    if (recv(socket_.descriptor(), &first, 1, MSG_PEEK | MSG_DONTWAIT) < 0)
+      return socket_error(errno, "receiving");
+    return first == kHandshakeRecord;
+  }
   void resend_soon() override {
     constexpr int kLeastResendMicros = 45;  // TCP_RTO_MIN_US and TCP_DELACK_MAX_US, which older headers lack.
     constexpr int kLongestAckDelayMicros = 46;

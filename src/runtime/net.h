@@ -88,6 +88,8 @@ class Stream {
   [[nodiscard]] virtual bool hung_up() const { return false; }
   // Until something has arrived, or a read would fail. Only before TLS starts.
   [[nodiscard]] virtual Result<> await_input(Instant /*deadline*/) { return {}; }
+  // Waits for the first byte, and leaves it unread. Only before TLS starts.
+  [[nodiscard]] virtual Result<bool> opens_with_handshake(Instant /*deadline*/) { return true; }
   // Has a lost packet sent again after 10 ms, and not TCP's usual 200. Both ends must ask for it, or a late
   // acknowledgement passes for a loss. Linux before 6.15 ignores it.
   virtual void resend_soon() {}

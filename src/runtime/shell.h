@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <stop_token>
 #include <string>
 
@@ -13,5 +14,10 @@ namespace tideline {
 // at most 1 MiB. Its errors go to this program's standard error.
 [[nodiscard]] Result<Bytes> output_of_shell(const std::string& command, Instant deadline,
                                             const std::stop_token& stop);
+
+// The same, with more variables in its environment. All that it prints goes to standard error.
+[[nodiscard]] Result<> run_shell(const std::string& command,
+                                 const std::map<std::string, std::string>& variables, Instant deadline,
+                                 const std::stop_token& stop);
 
 }  // namespace tideline

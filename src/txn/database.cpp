@@ -74,7 +74,8 @@ DatabaseStatistics Database::statistics() const {
                            .rollbacks = 0,
                            .lock_waits = parts_->waits.wait_count(),
                            .deadlocks = parts_->waits.deadlock_count(),
-                           .horizon = writable() ? parts_->cleaner->horizon() : Lsn()};
+                           .horizon = writable() ? parts_->cleaner->horizon() : Lsn(),
+                           .read_delay = writable() ? Duration() : parts_->snapshot_gate.delay()};
   for (const Parts::Counters& counters : parts_->counters) {
     total.commits += counters.commits.load();
     total.rollbacks += counters.rollbacks.load();

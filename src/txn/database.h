@@ -59,7 +59,8 @@ struct Activity {
 
 struct DatabaseStatistics {
   std::uint64_t commits, rollbacks, lock_waits, deadlocks;
-  Lsn horizon;  // Versions that were replaced up to here may be gone.
+  Lsn horizon;          // Versions that were replaced up to here may be gone.
+  Duration read_delay;  // How long a standby that lags makes a new query wait.
 };
 
 // Lives as long as its cache, first read-only and then perhaps as a primary. Thread-safe. To stop:

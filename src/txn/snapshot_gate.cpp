@@ -19,12 +19,24 @@ Lsn SnapshotGate::let_go_until(Lsn if_read, Lsn if_unread) {
   // It falls under a new primary, whose log may be shorter after an accepted loss.
   const Lsn before = std::min(let_go_.load(), if_unread);
   let_go_ = before;
+  time_replay(applied);
   if (wanted <= std::max(before, applied)) return wanted;
   let_go_ = wanted;
   // A session that this second look misses will see that store.
   const Lsn oldest = waits_.oldest_snapshot(wanted);
   let_go_ = std::max(before, oldest);
   return oldest;
+}
+
+void SnapshotGate::time_replay(Lsn applied) {
+  const Lsn goal = let_go_;
+  const Instant time = now();
+  if (applied >= goal) {
+    trial_ = {};
+  } else if (applied >= trial_.goal) {
+    trial_ = {goal, time, trial_.goal == Lsn() ? Duration() : time - trial_.began};
+  }
+  delay_ = trial_.goal == Lsn() ? Duration() : std::max(trial_.last_took, time - trial_.began);
 }
 
 bool SnapshotGate::unread() const {

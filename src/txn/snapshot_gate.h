@@ -17,11 +17,14 @@ class SnapshotGate {
   [[nodiscard]] Lsn let_go_until(Lsn if_read, Lsn if_unread);
   // For the same caller.
   [[nodiscard]] bool unread() const;
+  // About how long a new snapshot would wait. For any thread.
+  [[nodiscard]] Duration delay() const { return delay_; }
   // For a waiter that has published its oldest snapshot, and is about to take it.
   [[nodiscard]] Result<> pass(const Waiter& waiter);
 
  private:
   [[nodiscard]] bool can_reach(Lsn goal, Lsn applied) const;
+  void time_replay(Lsn applied);
 
   PageCache& cache_;
   Waits& waits_;
@@ -29,6 +32,13 @@ class SnapshotGate {
   std::atomic<Lsn> stuck_at_{};
   std::atomic<bool> passed_ = false;
   Instant unread_from_;
+  // The wait of an imagined snapshot, which is taken anew whenever the last one has passed.
+  struct Trial {
+    Lsn goal;
+    Instant began;
+    Duration last_took{};
+  } trial_;
+  std::atomic<Duration> delay_{};
 };
 
 }  // namespace tideline::txn

@@ -45,10 +45,10 @@ def test_tokens_and_the_superusers_password_change_without_losing_a_payment(mach
             machines.await_state(node, "standby")
             payments.await_more()
     machines.run("status", "--wait", "90s")
-    assert machines.get("n1", "/health/alive")
+    assert machines.get("n1", "/metrics")
     write_secret(machines, "monitor_token", old_token, nodes=())
     with pytest.raises(urllib.error.HTTPError, match="401"):
-        machines.get("n1", "/health/alive")
+        machines.get("n1", "/metrics")
 
     machines.sql("ALTER ROLE tideline PASSWORD 'another'")
     with pytest.raises(psycopg.OperationalError, match="password"):

@@ -67,12 +67,10 @@ def test_a_member_of_etcd_shows_only_certificates_that_its_node_took(machines):
     assert shown() == (installed / "tls.crt").read_text()
 
 
-def test_a_proxy_has_time_to_learn_a_new_monitor_token(machines):
+def test_a_new_monitor_token_does_not_fail_a_proxys_health_checks(machines):
     (machines.home / "n1/etc/secrets/monitor_token").write_text(secrets.token_hex(16))
-    assert takes_reload(machines, "n1")
-    assert machines.get("n1", "/health/alive")
-    with pytest.raises(urllib.error.HTTPError, match="401"):
-        machines.get("n1", "/metrics")
-    assert takes_reload(machines, "n1")
-    with pytest.raises(urllib.error.HTTPError, match="401"):
-        machines.get("n1", "/health/alive")
+    for _ in range(2):
+        assert takes_reload(machines, "n1")
+        assert machines.get("n1", "/health/alive")
+        with pytest.raises(urllib.error.HTTPError, match="401"):
+            machines.get("n1", "/metrics")

@@ -105,7 +105,7 @@ def test_nothing_gets_in_without_credentials_and_none_leak(shard):
     opener = urllib.request.build_opener(
         urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trusts_etcd)
     )
-    for path, body in (("/metrics", None), ("/health/primary", None), ("/v1/pause", b"{}")):
+    for path, body in (("/metrics", None), ("/v1/pause", b"{}")):
         with pytest.raises(urllib.error.HTTPError, match="401"):
             opener.open(f"http://{node['admin_address']}{path}", body)
     for offset in (98, 99):

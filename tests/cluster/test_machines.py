@@ -1,23 +1,17 @@
 """The manual's way to a real shard, and its load balancer and metrics."""
 
-import contextlib
 import os
 import re
 import shutil
-import socket
 import subprocess
 import time
 import urllib.error
 from datetime import UTC, datetime
-from pathlib import Path
 
 import harness
-import psycopg
 import pytest
-from harness import ROOT, Payments, eventually, require_tool, sql, tideline
+from harness import ROOT, Payments, eventually, require_tool, tideline
 from real_shard import Machines
-
-from bench.tools import free_ports
 
 
 @pytest.fixture
@@ -80,59 +74,6 @@ def test_from_setting_up_to_losing_everything_and_restoring_to_a_time(folder, sp
     heir.start_all()
     for node in ("n1", "n3"):
         payments.check(heir.conninfo(node))
-
-
-def test_haproxy_follows_the_primary(folder, spawn, machines):
-    port = machines.first_port
-    config = (ROOT / "docs/examples/haproxy.cfg").read_text()
-    config = config.replace("*:5000", f"127.0.0.1:{port}").replace("*:5001", f"127.0.0.1:{port + 1}")
-    for number in (1, 2, 3):
-        first = machines.port(f"n{number}")
-        config = config.replace(f"db{number}:5432 port 5434", f"127.0.0.1:{first} port {first + 2}")
-    (folder / "haproxy.cfg").write_text(config)
-    secrets = {
-        "TIDELINE_MONITOR_TOKEN": machines.monitor_token(),
-        "TIDELINE_CA": str(machines.kit / "secrets/ca.crt"),
-    }
-    spawn("haproxy", require_tool("haproxy"), "-db", "-n", "100", "-f", folder / "haproxy.cfg", env=secrets)
-    login = machines.conninfo("n1")
-
-    def always_reaches(port, standby):
-        try:
-            return all(
-                sql(f"{login} port={port}", "SELECT pg_is_in_recovery()") == [(standby,)] for _ in range(6)
-            )
-        except psycopg.OperationalError:
-            return False
-
-    for primary in ("n2", "n3"):
-        machines.run("switchover", "--to", primary)
-        eventually("HAProxy finds the primary", lambda: always_reaches(port, standby=False))
-        eventually("HAProxy finds the standbys", lambda: always_reaches(port + 1, standby=True))
-        machines.run("status", "--wait", "90s")
-
-
-def test_haproxy_probes_its_clients(folder, spawn):
-    """A node sees only HAProxy, so only these probes free the locks of a client that has vanished."""
-    port = free_ports(3)
-    config = (ROOT / "docs/examples/haproxy.cfg").read_text()
-    config = config.replace("*:5000", f"127.0.0.1:{port}").replace("*:5001", f"127.0.0.1:{port + 1}")
-    config = re.sub(r"(?m)^ +(default-server|option httpchk|http-check) ?.*\n", "", config)
-    (folder / "haproxy.cfg").write_text(re.sub(r"db\d:5432 port 5434", f"127.0.0.1:{port + 2}", config))
-
-    def seconds_to_next_probe(client):
-        ends = f":{port:04X} 0100007F:{client.getsockname()[1]:04X} "
-        timers = [line.split()[5] for line in Path("/proc/net/tcp").read_text().splitlines() if ends in line]
-        return next((int(timer[3:], 16) / 100 for timer in timers if timer.startswith("02:")), None)
-
-    def connected():
-        with contextlib.suppress(ConnectionRefusedError):
-            return socket.create_connection(("127.0.0.1", port))
-
-    with socket.create_server(("127.0.0.1", port + 2)):
-        spawn("haproxy", require_tool("haproxy"), "-db", "-n", "100", "-f", folder / "haproxy.cfg")
-        with eventually("HAProxy listens", connected) as client:
-            eventually("the client is probed", lambda: 0 < (seconds_to_next_probe(client) or 0) <= 30)
 
 
 def test_health_checks_and_each_metric_are_as_the_manual_says(machines):

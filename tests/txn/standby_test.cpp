@@ -69,6 +69,19 @@ TEST_F(StandbyTest, ASnapshotWaitsForWhatWasLetGoWhileReplayMoves) {
   EXPECT_TRUE(reader.txn.snapshot());
 }
 
+TEST_F(StandbyTest, SaysHowLongAQueryWouldWait) {
+  follow();
+  const auto delay_after_letting_go = [&](Lsn goal) {
+    (void)standby.database->let_go_until(goal, goal);
+    return standby.database->statistics().read_delay;
+  };
+  const Lsn far = node.storage.log->end() + kGiB;
+  for (int turn = 0; turn < 2; ++turn) EXPECT_EQ(delay_after_letting_go(far), 0s);
+  sleep_for(20ms);
+  EXPECT_GE(delay_after_letting_go(far), 20ms);
+  EXPECT_EQ(delay_after_letting_go(Lsn()), 0s);
+}
+
 TEST_F(StandbyTest, IsUnreadOnlyWithoutASnapshot) {
   follow();
   EXPECT_TRUE(standby.database->unread());

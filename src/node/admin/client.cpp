@@ -83,4 +83,19 @@ Result<Json> call(const Address& node, const Credentials& credentials, std::stri
               node.to_string());
 }
 
+Result<bool> probe(const Address& node, std::string_view check, Duration patience) {
+  const Instant deadline = now() + patience;
+  const auto stream = TRY(Stream::connect(node, deadline));
+  HttpStream http(*stream, {.silence = patience, .read_deadline = deadline, .read_bytes = 64 * kKiB});
+  httplib::Request request;
+  request.method = "GET";
+  request.path = fmt::format("{}{}", kHealthPrefix, check);
+  httplib::Response response;
+  auto error = httplib::Error::Success;
+  Exchange(node.host, node.port).process_request(http, request, response, true, error);
+  if (response.status == 200 || response.status == 503) return response.status == 200;
+  if (http.failure() && http.failure()->code == ErrorCode::kTimeout) return fail(*http.failure());
+  return fail(ErrorCode::kDenied, "{} does not answer a plain health check", node.to_string());
+}
+
 }  // namespace tideline::admin

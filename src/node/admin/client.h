@@ -29,4 +29,8 @@ struct CallOptions {
                                 std::string_view operation, const Json& arguments,
                                 const CallOptions& options = {});
 
+// Whether one of the node's health checks passes. It sends no secret and needs no certificate, so it suits
+// another shard's node. kDenied for a node of 0.6.0, which runs but answers no stranger.
+[[nodiscard]] Result<bool> probe(const Address& node, std::string_view check, Duration patience);
+
 }  // namespace tideline::admin

@@ -193,8 +193,9 @@ constexpr auto kOperations = std::to_array<Entry>({
      const Rehearsal found = TRY(node.rehearse());
      return Json{{"as_primary", found.as_primary}, {"weakness", found.weakness}};
    }},
-  {"switchover", Kind::kLongWork, [](Node& node, const Json& given, Stop) -> Result<Json> {
-     return Json{{"primary", TRY(node.switchover(given.value("to", "")))}};
+  {"switchover", Kind::kLongWork, [](Node& node, const Json& given, Stop stop) -> Result<Json> {
+     const std::chrono::milliseconds drain(given.value("drain_ms", 0U));
+     return Json{{"primary", TRY(node.switchover(given.value("to", ""), {.time = drain, .stop = stop}))}};
    }},
   {"failover.plan", Kind::kLongWork, plan_failover},
   {"failover", Kind::kLongWork, failover},
@@ -262,12 +263,14 @@ Operation operation_for(Node& node, const Entry& entry) {
   return operation;
 }
 
-// 200 in one of these states, and 503 in any other, or once what a standby shows may be long out of date.
+// 200 in one of these states, and 503 in any other, or once a standby's answers would be late or long out of
+// date.
 std::function<Page()> health(Node& node, std::vector<NodeState> healthy) {
   return [&node, healthy = std::move(healthy)] {
     const NodeStatus status = node.status();
     if (status.state == NodeState::kStandby && status.cut_off)
       return Page{.status = 503, .body = "cut off\n"};
+    if (status.holds_reads()) return Page{.status = 503, .body = "far behind\n"};
     return Page{.status = std::ranges::count(healthy, status.state) > 0 ? 200 : 503,
                 .body = fmt::format("{}\n", name_of(status.state))};
   };

@@ -206,6 +206,8 @@ Json json_of(const NodeStatus& status) {
       {"state", name_of(status.state)},
       {"reason", status.reason},
       {"version", TIDELINE_VERSION},
+      {"incarnation", fmt::format("{:x}", std::to_underlying(status.incarnation))},
+      {"holds_reads", status.holds_reads()},
       {"schedules_backups", status.schedules_backups},
       {"concerns", concerns_of(status)},
       {"timeline", status.history.newest().number},

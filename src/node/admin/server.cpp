@@ -21,7 +21,7 @@ constexpr Duration kListeningTime = 5ms;
 constexpr const char* kAnswerType = "application/x-ndjson";
 constexpr const char* kAccessHeader = "Access";  // Ours alone, since sift() drops a client's.
 
-enum class Access : std::uint8_t { kNone, kHealth, kMonitor, kAdmin };
+enum class Access : std::uint8_t { kNone, kMonitor, kAdmin };
 
 struct Head {
   std::string text;
@@ -110,12 +110,12 @@ class Router : public httplib::Server {
     set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
       const bool is_page = routes_.pages.contains(request.path);
       const auto access = static_cast<Access>(std::stoi(request.get_header_value(kAccessHeader)));
-      const Access for_page = request.path.starts_with("/health/") ? Access::kHealth : Access::kMonitor;
+      const Access for_page = request.path.starts_with(kHealthPrefix) ? Access::kNone : Access::kMonitor;
       if (access < (is_page ? for_page : Access::kAdmin)) {
         response.set_header("WWW-Authenticate", "Bearer");
-        answer(response,
-               fail(ErrorCode::kDenied,
-                    "the token was refused; check admin_token_file, and reload the node if you changed it"));
+        answer(response, fail(ErrorCode::kDenied,
+                              "the token was refused; check admin_token_file, use TLS if the node has it, "
+                              "and reload the node if you changed the token"));
       } else if (is_page) {
         const Page page = routes_.pages.at(request.path)();
         response.status = page.status;
@@ -170,7 +170,7 @@ class ThreadedServer : public Server {
   void set_tokens(std::string admin_token, std::string monitor_token) override {
     const std::scoped_lock lock(mutex_);
     options_.admin_token = std::move(admin_token);
-    former_monitor_token_ = std::exchange(options_.monitor_token, std::move(monitor_token));
+    options_.monitor_token = std::move(monitor_token);
   }
 
  private:
@@ -227,10 +227,13 @@ class ThreadedServer : public Server {
   Result<> serve(Connection& connection) try {
     Stream& stream = *connection.stream;
     const Instant deadline = now() + kRequestLimit;
-    if (options_.tls) TRY(stream.start_tls_server(*options_.tls, deadline));
+    // A plain probe may skip TLS. Its token then counts for nothing, so that nobody comes to rely on sending
+    // one in the clear.
+    const bool skips_tls = options_.tls && !TRY(stream.opens_with_handshake(deadline));
+    if (options_.tls && !skips_tls) TRY(stream.start_tls_server(*options_.tls, deadline));
     CallerStream http(stream, {kRequestLimit, deadline, kLongestRequestBytes});
     Head head = sift(TRY(http.read_head()));
-    const Access access = access_for(head.authorization);
+    const Access access = skips_tls ? Access::kNone : access_for(head.authorization);
     if (access != Access::kNone) {
       Stage stage = Stage::kStranger;
       if (!connection.stage.compare_exchange_strong(stage, Stage::kAdmitted)) return {};
@@ -251,13 +254,11 @@ class ThreadedServer : public Server {
     const std::scoped_lock lock(mutex_);
     return is(options_.admin_token)     ? Access::kAdmin
            : is(options_.monitor_token) ? Access::kMonitor
-           : is(former_monitor_token_)  ? Access::kHealth
                                         : Access::kNone;
   }
 
   Mutex mutex_;  // Guards the tokens.
   ServerOptions options_;
-  std::string former_monitor_token_;  // A proxy whose health checks fail ends all sessions.
   std::atomic<std::size_t> admitted_ = 0;
   Router router_;
   const std::unique_ptr<Listener> listener_;

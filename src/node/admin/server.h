@@ -32,8 +32,9 @@ struct Page {
 };
 
 struct Routes {
-  std::map<std::string, Operation, std::less<>> operations;         // By name. They need the admin token.
-  std::map<std::string, std::function<Page()>, std::less<>> pages;  // By path. Either token opens them.
+  std::map<std::string, Operation, std::less<>> operations;  // By name. They need the admin token.
+  // By path. Either token opens them, and those under kHealthPrefix need none.
+  std::map<std::string, std::function<Page()>, std::less<>> pages;
 };
 
 struct ServerOptions {

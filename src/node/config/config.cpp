@@ -256,7 +256,7 @@ const std::vector<Setting>& settings() {
     {"Credentials", "tls_key_file", tls_file(&C::tls, &TlsFiles::key), "That certificate's key."},
     {"Credentials", "peer_secret_file", secret(&C::peer_secret), "The secret by which the nodes of a shard know each other."},
     {"Credentials", "admin_token_file", secret(&C::admin_token), "The token for commands and the admin API."},
-    {"Credentials", "monitor_token_file", secret(&C::monitor_token), "A token that opens only metrics and health checks."},
+    {"Credentials", "monitor_token_file", secret(&C::monitor_token), "A token that opens only the metrics."},
     {"Credentials", "superuser_password_file", secret(&C::superuser_password), "The superuser's password in a new shard. Change it later in SQL."},
     {"Credentials", "passfile", path(&C::passfile), "The libpq password file in the `conninfo` that `status` prints."},
 

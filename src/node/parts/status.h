@@ -138,6 +138,10 @@ struct NodeStatus {
   std::map<std::string, WorkProgress> running_backups;  // By id.
   std::uint64_t rollbacks = 0;
   std::uint64_t deadlocks = 0;
+  Incarnation incarnation = Incarnation::kNone;
+  Duration read_delay{};  // How long a new query waits for this standby's replay.
+
+  [[nodiscard]] bool holds_reads() const { return read_delay > 1s; }
 };
 
 }  // namespace tideline

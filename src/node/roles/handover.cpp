@@ -14,7 +14,6 @@
 namespace tideline {
 namespace {
 
-constexpr Duration kDrainTime = 500ms;  // For open transactions to finish, before they are rolled back.
 constexpr Duration kCatchUpTime = 10s;
 constexpr Duration kTakeOverTime = 30s;
 constexpr int kTimeoutsToClaim = 4;  // Clients are shut out meanwhile.
@@ -59,17 +58,6 @@ Result<Member> choose_successor(Storage& storage, Links& links, const Leader& le
                   lag / kMiB);
     }
   }
-}
-
-// A session that outlasts the drain either waits for its commit to be saved, or does not read its answer.
-Result<> drain_for_handover(Storage& storage, Service& service, const std::string& reason,
-                            const std::stop_token& stop) {
-  if (service.drain(reason, now() + kDrainTime)) return {};
-  Log& log = storage.log();
-  if (!log.saved().wait(log.end(), now() + kCatchUpTime, stop))
-    return fail(ErrorCode::kTimeout, "commits still wait for the standbys; retry once they have caught up");
-  service.drain(reason, now());
-  return {};
 }
 
 // A claim that is under way fails on the changed record, and the successor asks again before its next.
@@ -125,7 +113,7 @@ Error not_primary(const Links& links) {
 // The successor holds an ordinary election, so nothing here bears on safety. Draining first only
 // means that no client is left unsure of a commit.
 Result<std::string> hand_over(Storage& storage, Standing& standing, Links& links, Service& service,
-                              const std::string& to) {
+                              const std::string& to, const Drain& drain) {
   Member successor;
   Timeline timeline;
   Result<> drained;
@@ -134,10 +122,14 @@ Result<std::string> hand_over(Storage& storage, Standing& standing, Links& links
     if (!leader || standing.view().state != NodeState::kPrimary) return fail(not_primary(links));
     timeline = leader->timeline();
     successor = TRY(choose_successor(storage, links, *leader, to, leader.recalled()));
+    const Instant deadline = TRY(await_open_transactions(service, drain, leader.recalled()));
+    // The first choice only refuses early. That standby may have fallen behind meanwhile.
+    if (drain.time > Drain::kShortest)
+      successor = TRY(choose_successor(storage, links, *leader, to, leader.recalled()));
     report_info("switchover.started", "handing over to {}", successor.name);
-    drained = drain_for_handover(
-        storage, service, fmt::format("node {} is handing over to {}", links.config.name, successor.name),
-        leader.recalled());
+    drained = close_sessions(storage, service,
+                             fmt::format("node {} is handing over to {}", links.config.name, successor.name),
+                             deadline, leader.recalled());
   }
   const auto taken = [&]() -> Result<> {
     TRY(drained);
@@ -156,7 +148,7 @@ std::optional<Lsn> wind_down(Storage& storage, Standing& standing, Links& links,
   const Standing::View before = standing.view();
   std::optional<Lsn> drained_at;
   if (const auto leader = service.leader.borrow()) {
-    if (service.drain(fmt::format("node {} is stopping", links.config.name), now() + kDrainTime))
+    if (service.drain(fmt::format("node {} is stopping", links.config.name), now() + Drain::kShortest))
       drained_at = storage.log().saved().get();
     if (!leader->drain_archive(now() + kLastArchiveTime, leader.recalled()))
       report_warning("archive.behind",

@@ -5,6 +5,7 @@
 #include "node/parts/service.h"
 #include "node/parts/standing.h"
 #include "node/parts/storage.h"
+#include "node/roles/drain.h"
 
 namespace tideline {
 
@@ -13,7 +14,7 @@ namespace tideline {
 
 // See Node::switchover(). One caller at a time.
 [[nodiscard]] Result<std::string> hand_over(Storage& storage, Standing& standing, Links& links,
-                                            Service& service, const std::string& to);
+                                            Service& service, const std::string& to, const Drain& drain);
 
 // Before a primary stops without a successor: lets commits finish, and archives them. Gives a position past
 // which it acknowledges nothing, if every session has ended.
