@@ -12,12 +12,19 @@ A sequence that only feeds `bigint` columns leaps by 2^40, which is ten months a
 | etcd as the witness | It needs an entry for each sequence, which rollbacks and restores would have to carry |
 | All members' flush as a second witness | It would spare the wait in an outage of the repository, but not cover the loss of every node |
 | Waiting for each range whose end is beyond the leap | A sequence of five digits would wait at once, and not after 1,000 numbers |
-| Storing the archived state in the sequence's page | A new format, which the reader of 0.4.0's log depends on |
 
-**After a failover** the new primary does not know what the archive has of a sequence, and waiting for it would stop payments whenever the repository is away. So each tenure may go one leap from where it found the sequence.
-At first that went for any state that it found. But a range is logged before its numbers wait, and so is a `setval`, so the next primary could start far beyond every leap.
-Such a record now has a mark, and whoever finds it waits until it is archived. Nodes remember how far the archive reaches, so an old mark stops nobody in a later outage.
-A loss leaps once for each timeline that is lost as a whole, and once more for each loss among those, which [the list of breaks](list-of-breaks.md) counts.
+**After a failover** the new primary does not know what the archive has of a sequence, and waiting for it would stop payments whenever the repository is away.
+
+| Option | Outcome |
+|---|---|
+| Each tenure may go one leap from where it found the sequence, and a loss leaps once for each lost timeline | Built first. A range is logged before its numbers wait, so such records needed a mark. Failed elections use up timelines too, so the count was capped at nine, and the tenth lost primary could repeat numbers. A change after which nothing was drawn left no mark |
+| The same without the cap | A loop of crashes would cost a short sequence a hundredth for each turn |
+| The tenth primary waits for the archive | It would stop even a `bigserial` in an outage |
+| **Each record carries its primary's limits, and the next primary keeps to them** | Chosen. All tenures share one leap, so the count of timelines and the mark are gone |
+
+We had ruled the last out, because the reader of 0.4.0's log depends on the page's layout. That was a wrong guess: a second entry leaves the first in its place, and 0.6.0 passes over it.
+The limits name the archived number and not the leap's end, which would take a look at every table for each range.
+A leap moves that number along, so a loss leaps once more for each earlier loss that it may give up, which [the list of breaks](list-of-breaks.md) counts. Any other move, such as past a rollback's numbers, counts as a `setval`.
 
 **Under load** the archive never has the newest range. So a sequence also remembers one earlier record, and moves on when that is archived. It never waits while the archive lags by less than half a leap. A draw costs one more comparison.
 
@@ -26,8 +33,21 @@ A loss leaps once for each timeline that is lost as a whole, and once more for e
 **A change of the catalog** may be lost too, and the earlier definition then measures the leap. The first draw after any `ALTER SEQUENCE` used to wait, which stopped payments for a whole outage, even if the change was days old.
 It also missed a commit that came after the first draw, `TRUNCATE ... RESTART IDENTITY`, and a column that made the leap long. Now the earlier leap bounds the sequence from the change's commit until that is archived.
 
-**What stays.** If archived log is lost too, no witness is left, and the old proof holds. At most nine lost timelines count, since failed elections use up numbers too, and each leap takes a hundredth of a short sequence.
-A transaction cannot wait for its own commit to be archived, so its draws after its own change are not bounded. Nor does a new primary know of a change after which nothing was drawn.
-A sequence whose creation is lost leaves nothing to leap from, and waiting for that would make every new table wait for the repository.
+The bound is in the sequence's page from before the commit, so any primary that has the change has the bound.
+
+**A transaction that draws after its own change** cannot wait for its own commit to be archived.
+
+| Option | Outcome |
+|---|---|
+| Hold its answer back until then | Other sessions would already see its rows |
+| Move the earlier sequence past those numbers, and wait for that | A cancel or a failover during the wait would leave the live sequence far ahead, or exhausted |
+| **Reserve them in the earlier sequence's limits, and wait for that** | Chosen. Only a leap heeds a reservation, and the next draw from that tree strikes it out |
 
 **Log of 0.4.0** that names no sequence only drew a warning from `rollback`. That now needs `--accept-data-loss`, and leaps.
+
+## What has no fix
+
+If archived log is lost too, or there is no repository, take two runs. In one, nothing follows the last byte that survives. In the other a client calls `setval` to just before the number that the first will give after the loss, and draws it.
+No wait helps, since the loss takes every witness that could be waited for. All that survives is equal in both runs, so the second gives that number again. Only etcd could be a further witness, and the same two runs apply once it is lost too.
+
+A sequence whose creation is lost gives nothing twice, since it no longer exists. Its namesake starts afresh, as it does after any `DROP SEQUENCE`.

@@ -10,6 +10,23 @@ std::optional<std::int64_t> nearer_bound(const SequenceRules& rules, std::option
   return rules.is_past(*one, *other) ? other : one;
 }
 
+ArchivedNumbers::ArchivedNumbers(const Limits& inherited, std::int64_t last, Lsn position)
+    : least_(inherited.least), newest_(Logged{last, position}), awaited_(newest_) {
+  if (inherited.is_changed) change_ = Change{inherited.bound, position};
+}
+
+ArchivedNumbers::Limits ArchivedNumbers::limits(const SequenceRules& rules, std::int64_t last, Lsn archived) {
+  catch_up(archived);
+  return {rules.is_past(least_, last) ? last : least_, change_.has_value(),
+          change_ ? change_->bound : std::nullopt};
+}
+
+void ArchivedNumbers::note_leap(const std::function<std::optional<std::int64_t>(std::int64_t)>& end_from,
+                                Lsn archived) {
+  catch_up(archived);
+  least_ = end_from(least_).value_or(least_);
+}
+
 void ArchivedNumbers::catch_up(Lsn archived) {
   if (change_ && change_->commit <= archived) change_.reset();
   if (!awaited_ || !newest_ || awaited_->position > archived) return;
@@ -24,7 +41,7 @@ void ArchivedNumbers::note_logged(const SequenceRules& rules, std::int64_t last,
   if (!awaited_) awaited_ = newest_;
   // The archive may come to end just after a setval() that went back.
   if (rules.is_past(awaited_->last, last)) awaited_->last = last;
-  if (least_ && rules.is_past(*least_, last)) {
+  if (rules.is_past(least_, last)) {
     least_ = last;
     forget_leap();
   }
@@ -40,22 +57,13 @@ void ArchivedNumbers::note_change(const SequenceRules& rules, std::optional<std:
 std::optional<std::int64_t> ArchivedNumbers::reach(const LeapGuard& guard, std::int64_t wanted,
                                                    Lsn archived) {
   catch_up(archived);
-  const std::optional<std::int64_t> end = least_ ? guard.reach(*least_, wanted) : std::nullopt;
+  const std::optional<std::int64_t> end = guard.reach(least_, wanted);
   return change_ ? nearer_bound(*guard.rules, end, change_->bound) : end;
 }
 
-bool ArchivedNumbers::is_within_leap(const LeapGuard& guard, std::int64_t number, Lsn archived) {
-  if (!is_known_safe(*guard.rules, number)) safe_until_ = reach(guard, number, archived);
-  return is_known_safe(*guard.rules, number);
-}
-
-bool ArchivedNumbers::may_be_inherited(const LeapGuard& guard, std::int64_t last, Lsn archived) {
-  catch_up(archived);
-  return !change_ && is_within_leap(guard, last, archived);  // The next would not know of the earlier leap.
-}
-
 Lsn ArchivedNumbers::must_archive(const LeapGuard& guard, std::int64_t number, Lsn archived) {
-  if (is_within_leap(guard, number, archived)) return {};
+  if (!is_known_safe(*guard.rules, number)) safe_until_ = reach(guard, number, archived);
+  if (is_known_safe(*guard.rules, number)) return {};
   return std::max(awaited_ && newest_ ? newest_->position : Lsn(), change_ ? change_->commit : Lsn());
 }
 

@@ -13,10 +13,23 @@ namespace tideline::txn {
 // its leap would then pass. Not thread-safe.
 class ArchivedNumbers {
  public:
-  // `start` is where this primary found the sequence. Each timeline that is lost gets a leap of its own, so
-  // that counts as archived, if it may_be_inherited(). Without it, no number is safe before a record is
-  // archived.
-  explicit ArchivedNumbers(std::optional<std::int64_t> start) : least_(start) {}
+  // What each record of the sequence tells the next primary, which is then held to the same numbers.
+  struct Limits {
+    std::int64_t least = 0;
+    bool is_changed = false;  // Then `bound` holds too.
+    std::optional<std::int64_t> bound;
+  };
+
+  // For a sequence that has no record with limits yet.
+  explicit ArchivedNumbers(std::int64_t start) : least_(start) {}
+  // They hold until the archive has `position`, where the sequence is at `last`.
+  ArchivedNumbers(const Limits& inherited, std::int64_t last, Lsn position);
+
+  // For a record that puts the sequence at `last`.
+  [[nodiscard]] Limits limits(const SequenceRules& rules, std::int64_t last, Lsn archived);
+
+  // After a loss. One that gives this leap up repeats it.
+  void note_leap(const std::function<std::optional<std::int64_t>(std::int64_t)>& end_from, Lsn archived);
 
   // For each record of the sequence's state, in order.
   void note_logged(const SequenceRules& rules, std::int64_t last, Lsn position, Lsn archived);
@@ -26,8 +39,6 @@ class ArchivedNumbers {
 
   // How far a leap would go at least. It need not tell more than whether that reaches `wanted`.
   [[nodiscard]] std::optional<std::int64_t> reach(const LeapGuard& guard, std::int64_t wanted, Lsn archived);
-  // Whether the next primary may go a leap from a record with this number, before that is archived.
-  [[nodiscard]] bool may_be_inherited(const LeapGuard& guard, std::int64_t last, Lsn archived);
   // Without a look at the archive. False may be out of date.
   [[nodiscard]] bool is_known_safe(const SequenceRules& rules, std::int64_t number) const {
     return safe_until_ && !rules.is_past(number, *safe_until_);
@@ -49,9 +60,8 @@ class ArchivedNumbers {
   };
 
   void catch_up(Lsn archived);
-  bool is_within_leap(const LeapGuard& guard, std::int64_t number, Lsn archived);
 
-  std::optional<std::int64_t> least_;  // Wherever the archive ends, the sequence is at least here.
+  std::int64_t least_;  // Wherever the archive ends, the sequence is at least here.
   std::optional<std::int64_t> safe_until_;
   std::optional<Logged> newest_;
   // An earlier record, since under load the archive never has the newest.

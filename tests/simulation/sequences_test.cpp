@@ -62,6 +62,23 @@ TEST(Sequences, GiveNoNumberBeyondTheirLeapBeforeItIsArchived) {
                       "ALTER SEQUENCE s NO MAXVALUE");
 }
 
+TEST(Sequences, PassWhatTheTransactionThatChangedThemHasDrawn) {
+  draw_until_it_waits("ALTER SEQUENCE s RESTART WITH 500000; SELECT nextval('s')");
+  draw_until_it_waits("ALTER SEQUENCE s INCREMENT 20000; ALTER SEQUENCE s CACHE 2; SELECT nextval('s')");
+
+  // The archive has the reservation, and not the commit.
+  play_script({}, [](Script& script) {
+    script.sql("CREATE SEQUENCE s MAXVALUE 999999");
+    script.await_health();
+    Script::power_off(script.node("n3"));
+    script.await("n2 alone saves", [&] { return script.shard.record().sync_set == Names{"n2"}; });
+    script.faults.set_trap("sequences.reserved", [&](Host&) { script.set_repository_away(true); });
+    const std::int64_t given = number_in(script.sql("ALTER SEQUENCE s RESTART 500000; SELECT nextval('s')"));
+    go_on_with_n3_and_a_new_n2(script);
+    require_next_past(script, given);
+  });
+}
+
 // The restarted primary finds the sequence wherever the record of a statement that waited has put it.
 void draw_before_and_after_a_restart(const char* first) {
   SCOPED_TRACE(first);
@@ -75,7 +92,7 @@ void draw_before_and_after_a_restart(const char* first) {
     script.set_repository_away(true);
     const auto draw = [&](const char* text) {
       const Result<Client::Rows> rows = Script::try_sql(script.await_primary(), text, kShortWait);
-      if (rows) given = std::max(given, number_in(*rows));
+      if (rows && !rows->empty()) given = std::max(given, number_in(*rows));
     };
     draw(first);
     script.node("n1").kill(0s);
@@ -93,6 +110,33 @@ TEST(Sequences, GiveNoNumberBeyondTheirLeapsAfterAChangeOfPrimary) {
   draw_before_and_after_a_restart("SELECT max(nextval('s')) FROM generate_series(1, 1100)");
   draw_before_and_after_a_restart("SELECT setval('s', 20000)");
   draw_before_and_after_a_restart("SELECT setval('s', 20000, false) * 0");
+}
+
+TEST(Sequences, KeepToTheirEarlierLeapUnderAPrimaryThatDidNotSeeTheChange) {
+  draw_before_and_after_a_restart("ALTER SEQUENCE s START 20000 RESTART");
+  draw_before_and_after_a_restart("ALTER SEQUENCE s AS bigint INCREMENT 1000");
+}
+
+TEST(Sequences, StayWithinOneLeapHoweverManyPrimariesAreLost) {
+  play_script({.zones = {"", "", "", ""}}, [](Script& script) {
+    script.sql("CREATE SEQUENCE s MAXVALUE 999999");
+    std::int64_t given = number_in(script.sql("SELECT nextval('s')"));
+    script.await_archive();
+    script.await_health();
+    Script::power_off(script.node("n3"));
+    script.await("n3 saves nothing", [&] { return !script.shard.record().is_sync("n3"); });
+    script.set_repository_away(true);
+    for (int tenure = 0; tenure < 16; ++tenure) {
+      const auto rows =
+          Script::try_sql(script.await_primary(), "SELECT setval('s', nextval('s') + 7000)", kShortWait);
+      if (rows) given = number_in(*rows);
+      script.await_primary().kill(0s);
+      script.await_health();
+    }
+    Script::power_off(script.node("n4"));
+    go_on_with_n3_and_a_new_n2(script, {"n1", "n2", "n4"});
+    require_next_past(script, given);
+  });
 }
 
 TEST(Sequences, GoOnFromWhatIsArchivedAfterEveryNodeHasRestartedWithoutTheRepository) {

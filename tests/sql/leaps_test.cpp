@@ -67,6 +67,15 @@ TEST_F(LeapsTest, ANumberBeyondTheEarlierLeapWaitsForTheCommitOfTheChange) {
   }
 }
 
+TEST_F(LeapsTest, ACommitWaitsOnlyIfItDrewBeyondTheEarlierLeap) {
+  given_in_archive("CREATE SEQUENCE s");
+  EXPECT_EQ(waits_of("BEGIN; ALTER SEQUENCE s RESTART 5000; SELECT nextval('s'); COMMIT"), 0);
+  given_in_archive(
+      "BEGIN; SAVEPOINT p; ALTER SEQUENCE s RESTART 5000000000; SELECT nextval('s'); ROLLBACK TO p; COMMIT");
+  EXPECT_EQ(sql("SELECT nextval('s')"), "5001");
+  EXPECT_EQ(waits_of("BEGIN; ALTER SEQUENCE s RESTART 5000000000; SELECT nextval('s'); COMMIT"), 1);
+}
+
 TEST_F(LeapsTest, TheLongLeapCountsOnlyOnceItsColumnsAreArchived) {
   given_in_archive(
       "CREATE SEQUENCE s; CREATE TABLE t (id bigint); CREATE TABLE checked (id bigserial CONSTRAINT c CHECK "

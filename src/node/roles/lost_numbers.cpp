@@ -15,7 +15,6 @@ namespace {
 constexpr Format kFormat{"TLLOSNUM", 1};  // The numbers of each loss, sized.
 constexpr Duration kWaitForSaving = 30s;
 constexpr Duration kWaitForAnswer = 2 * kWaitForSaving;
-constexpr std::uint64_t kMostLostTimelines = 9;  // Failed elections use up timelines too.
 
 Result<Bytes> read_kept(const Path& path) {
   const Result<Bytes> sealed = read_file(path);
@@ -45,7 +44,8 @@ std::uint64_t count_lost_leaps(const History& history, const Breaks& breaks, std
   for (const History::Entry& entry : history.entries()) {
     if (entry.timeline.number <= last_served) reached = entry.timeline.number;
   }
-  return std::min(last_served - reached, kMostLostTimelines) + breaks.count_losses(reached, last_served);
+  // The log may end among the first records of its last timeline, which are those of a leap.
+  return breaks.count_losses(std::max<std::uint64_t>(reached, 1) - 1, last_served);
 }
 
 Result<> keep_lost_numbers(Storage& storage, const ShardRecord& record, Lsn fork) {

@@ -6,8 +6,7 @@
 
 namespace tideline {
 
-// Each timeline up to `last_served` that `history` lacks as a whole may have given a leap's worth of numbers,
-// and each loss among them began with a leap besides.
+// The leaps of earlier losses, up to the timeline `last_served`, that a log with `history` may lack.
 [[nodiscard]] std::uint64_t count_lost_leaps(const History& history, const Breaks& breaks,
                                              std::uint64_t last_served);
 

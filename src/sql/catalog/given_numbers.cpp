@@ -71,11 +71,13 @@ std::optional<std::int64_t> step_to_pass(const Span& span, txn::SequenceState st
 }
 
 template <class Choose>
-void move_on(txn::Database& database, const Catalog& catalog, const Sequence& sequence, Choose choose) {
+void move_on(txn::Database& database, const Catalog& catalog, const Sequence& sequence, Choose choose,
+             bool is_leap = false) {
   const auto from_state = [&](std::optional<txn::SequenceState> state) {
     return choose(state.value_or(txn::SequenceState{sequence.rules.start}));
   };
-  Result<> moved = txn::move_sequence(database, sequence.tree, from_state, range_payload(catalog, sequence));
+  Result<> moved = txn::move_sequence(database, sequence.tree, from_state, range_payload(catalog, sequence),
+                                      {guard_of(catalog, sequence).rules, is_leap});
   if (moved || moved.error().code != ErrorCode::kNotFound)
     must(std::move(moved));  // Or a session has dropped it.
 }
@@ -252,8 +254,9 @@ Result<> leap_past_lost_numbers(txn::Database& database, std::uint64_t loss, boo
     const CatalogPtr catalog = newest_catalog(database);
     const Leaps lengths(*catalog);
     for (const auto& [oid, sequence] : catalog->sequences) {
-      move_on(database, *catalog, *sequence,
-              [&](txn::SequenceState state) { return lengths.end_of(*sequence, state.last); });
+      move_on(
+          database, *catalog, *sequence,
+          [&](txn::SequenceState state) { return lengths.end_of(*sequence, state.last); }, true);
     }
     // The lost log may return, and names sequences by their ids.
     TRY(txn::move_sequence(database, kOidSequence, [](std::optional<txn::SequenceState> state) {

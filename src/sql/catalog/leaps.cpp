@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/given_numbers.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/error.h"
 #include "txn/sequences.h"
@@ -116,8 +117,10 @@ void guard_change(txn::Database& database, const txn::Transaction& changer, cons
                   const Sequence& changed) {
   const Sequence* earlier = before.find_sequence(changed.oid);
   if (earlier == nullptr || !needs_guard(before, changed)) return;
-  Result<> kept = txn::keep_within_earlier_leap(
-      database, changer, {earlier->tree, guard_of(before, *earlier), changed.tree, changed.rules});
+  Result<> kept =
+      txn::keep_within_earlier_leap(database, changer,
+                                    {earlier->tree, guard_of(before, *earlier), changed.tree, changed.rules,
+                                     names_payload(before, *earlier).encode(0, 0)});
   // Another session may have dropped or renewed it.
   if (kept || kept.error().code != ErrorCode::kNotFound) must(std::move(kept));
 }

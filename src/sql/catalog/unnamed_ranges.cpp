@@ -39,9 +39,12 @@ Result<> UnnamedRanges::add(const Record& record) {
     last = edit;
     ++count;
   }));
-  if (record.kind == RecordKind::kPages && count == 1 && !last.clears &&
-      writes_only(last, kHeadBytes, kStateOffset))
+  if (record.kind != RecordKind::kPages || count != 1 || last.clears) return {};
+  if (writes_only(last, kHeadBytes, kStateOffset)) {
     follow(last, !record.payload.empty());
+  } else if (const auto page = pages_.find(last.page); page != pages_.end()) {
+    page->second.use = Followed::Use::kOther;  // As when a later release stores a sequence's limits.
+  }
   return {};
 }
 

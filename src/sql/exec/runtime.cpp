@@ -7,6 +7,7 @@
 #include "sql/catalog/leaps.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/view.h"
+#include "sql/exec/archive_wait.h"
 #include "sql/exec/execution.h"
 #include "sql/exec/statement_runner.h"
 #include "sql/exec/subquery.h"
@@ -16,26 +17,6 @@
 
 namespace tideline::sql {
 namespace {
-
-constexpr Duration kArchiveLookGap = 5ms;
-constexpr Duration kUsualWaitForArchive = 10s;
-
-// Before a number leaves that lies beyond the sequence's leap: see catalog/leaps.h.
-void await_archive(Runtime& runtime, const Sequence& sequence, Lsn position) {
-  if (position == Lsn()) return;
-  txn::Database& database = runtime.services.database;
-  bool has_hurried = false;
-  for (Instant warn_at = now() + kUsualWaitForArchive; database.options().archived() < position;) {
-    // Only saved log is archived.
-    if (database.cache().log().saved().get() >= position && !std::exchange(has_hurried, true))
-      database.options().hurry_archive();
-    runtime.sleep(kArchiveLookGap);
-    if (now() < warn_at) continue;
-    warn_at = kNever;
-    report_warning("sequences.waiting", "sequence {} gives no more numbers until its log is archived",
-                   sequence.name);
-  }
-}
 
 bool inherits_same_defaults(const Table& table, const Catalog& one, const Catalog& other) {
   return std::ranges::all_of(table.columns, [&](const Column& column) {
@@ -443,7 +424,7 @@ std::int64_t Runtime::draw(Oid oid, std::optional<Privileges> any_of) {
   txn::LeapGuard guard = guard_of(*latest_view_.catalog, sequence);
   const auto value = must(transaction.next_value(sequence.tree, sequence.rules,
                                                  range_payload(*latest_view_.catalog, sequence), &guard));
-  await_archive(*this, sequence, guard.must_archive);
+  await_archive(*this, sequence.name, guard.must_archive);
   if (value && transaction.changed_catalog()) drawn_numbers.note(latest_view_.catalog, oid, *value);
   if (!value) {
     const bool rising = sequence.rules.increment > 0;
@@ -484,7 +465,7 @@ void Runtime::set_value(Oid oid, std::int64_t value, bool called) {
   txn::LeapGuard guard = guard_of(*latest_view_.catalog, sequence);
   must(transaction.set_sequence(sequence.tree, {value, called},
                                 range_payload(*latest_view_.catalog, sequence), &guard));
-  await_archive(*this, sequence, guard.must_archive);
+  await_archive(*this, sequence.name, guard.must_archive);
   if (called && transaction.changed_catalog()) drawn_numbers.note(latest_view_.catalog, oid, value);
   if (called) sequence_values_[oid] = value;
 }

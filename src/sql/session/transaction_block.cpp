@@ -1,5 +1,6 @@
 #include "sql/session/transaction_block.h"
 #include "sql/ddl/temporary.h"
+#include "sql/exec/archive_wait.h"
 #include "sql/exec/notifications.h"
 #include "sql/exec/statement_runner.h"
 
@@ -40,8 +41,7 @@ void TransactionBlock::run_deferred_work() {
 
 void TransactionBlock::commit_writes() {
   if (runtime_.temporary_schema != 0 && runtime_.transaction.has_written()) apply_on_commit(runtime_);
-  if (!runtime_.drawn_numbers.empty())
-    runtime_.drawn_numbers.prepare_commit(runtime_.services.database, runtime_.latest_catalog());
+  if (!runtime_.drawn_numbers.empty()) secure_drawn_numbers(runtime_);
   const bool notifies = runtime_.notifier && runtime_.notifier->prepare_commit();
   const bool wrote = runtime_.transaction.has_written();
   if (wrote && killed_.stop_requested()) throw terminated();
