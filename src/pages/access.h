@@ -20,6 +20,7 @@
 namespace tideline {
 
 class PageCache;
+struct Edit;
 struct Reservation;
 
 // Keeps a page in memory.
@@ -107,6 +108,8 @@ class Change {
   void clear(const WriteLatch& page);
   // Writes this record's own position, as an Lsn, at `offset`. Once a Change.
   void stamp_position(const WriteLatch& page, std::size_t offset);
+  // Logs an edit of a page that has no frame. Once a Change, and only for Stubs, which leaves it pending.
+  void include(const Edit& edit) { included_ = &edit; }
 
   // Gives the record's position.
   Lsn commit(RecordKind kind = RecordKind::kPages, ByteView note = {});
@@ -138,6 +141,7 @@ class Change {
 
   PageCache& cache_;
   std::size_t page_count_ = 0;
+  const Edit* included_ = nullptr;
   Frame* stamped_ = nullptr;
   std::size_t stamp_offset_ = 0;
   boost::container::small_vector<Run, 24> runs_;

@@ -34,6 +34,7 @@ Result<> Applier::apply(std::span<const LoggedEdit> edits) {
     for (const LoggedEdit& logged : group) parts_.table.warm_frame(logged.edit.page);
     for (const LoggedEdit& logged : group) {
       if (logged.edit.clears) continue;
+      parts_.stubs.note_replayed(logged.edit);
       const Frame* frame = parts_.table.guess(logged.edit.page);
       frame != nullptr ? warm_runs(frame->page, logged.edit) : absent.push_back(logged.edit.page);
     }
@@ -58,6 +59,7 @@ Result<> Applier::apply(std::span<const LoggedEdit> edits) {
 // could then free that log. Replay goes on without: the pages' writer tries again.
 Result<> Applier::start_page(const LoggedEdit& logged, bool& has_room) {
   const PageId id = logged.edit.page;
+  parts_.stubs.drop(id);
   const bool is_value = logged.omitted || parts_.logged.suits(logged);
   if (has_room && !vacates(logged.edit)) has_room = parts_.take_room(id, is_value).has_value();
   // Only in a frame does a page cease to count as torn.
@@ -86,6 +88,7 @@ Result<PagePin> Applier::frame_for(const LoggedEdit& logged) {
   const std::size_t had = slot->bytes();
   if (had == 0) parts_.table.note_changed(id);
   slot->append(logged.edit, logged.record_end);
+  parts_.stubs.follow(logged.edit, logged.record_end);
   const std::size_t busy_bytes = parts_.pending.busy_bytes();
   if (slot->bytes() / busy_bytes > had / busy_bytes) busy_.push_back(id);
   if (parts_.warmer.wants_pages()) cold_.push_back(id);

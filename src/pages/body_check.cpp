@@ -52,7 +52,8 @@ void keep_check(char* page, std::uint32_t check) {
   store(page + offsetof(PageHeader, header_crc), check);
 }
 
-// Requires has_body_check().
+}  // namespace
+
 std::uint32_t stated_check(const Edit& edit) {
   const auto part = [&](std::size_t index) -> std::uint32_t {
     return load<std::uint16_t>(edit.runs.data() + index * kBodyCheckBytes / 2);
@@ -60,7 +61,9 @@ std::uint32_t stated_check(const Edit& edit) {
   return part(0) | part(1) << kCheckBitsInRun;
 }
 
-}  // namespace
+std::uint32_t body_check_share(const char* page, std::size_t begin, std::size_t end) {
+  return sum_of_words(page, begin, end);
+}
 
 std::uint32_t compute_body_check(const char* page) {
 #ifdef __x86_64__
@@ -73,7 +76,7 @@ std::uint32_t body_check_of(const char* page) {
   if (!keeps_check(page)) return compute_body_check(page);
   const auto kept = load<std::uint32_t>(page + offsetof(PageHeader, header_crc));
   // A stale check shows only after a torn write, so the tests of this build look for one at every use.
-  if constexpr (TIDELINE_ASAN) CHECK((kept ^ compute_body_check(page)) % (1U << 2 * kCheckBitsInRun) == 0);
+  if constexpr (TIDELINE_ASAN) CHECK(same_body_check(kept, compute_body_check(page)));
   return kept;
 }
 

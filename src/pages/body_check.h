@@ -14,6 +14,11 @@ inline constexpr unsigned kCheckBitsInRun = 12;
 
 // Only the low 2 * kCheckBitsInRun bits of a check count.
 [[nodiscard]] std::uint32_t compute_body_check(const char* page);
+[[nodiscard]] constexpr bool same_body_check(std::uint32_t one, std::uint32_t other) {
+  return (one ^ other) % (1U << 2 * kCheckBitsInRun) == 0;
+}
+// A check is a sum. This is what the 8-byte words add to it that hold the body's bytes from `begin` to `end`.
+[[nodiscard]] std::uint32_t body_check_share(const char* page, std::size_t begin, std::size_t end);
 // The header of a changed page keeps the check in place of its seal, so that the body is seldom hashed whole.
 // Whatever changes such a body must call patch_checked_body() or forget_body_check(), or the next edit would
 // carry a stale check, and could not mend a torn page on any node.
@@ -32,6 +37,8 @@ void put_body_check(Out& out, std::uint32_t check) {
 }
 
 [[nodiscard]] bool has_body_check(const Edit& edit);
+// Requires has_body_check().
+[[nodiscard]] std::uint32_t stated_check(const Edit& edit);
 // True if the edit has none.
 [[nodiscard]] bool passes_body_check(const char* page, const Edit& edit);
 

@@ -136,6 +136,9 @@ void Change::encode(Out& out) {
     for (const Run* const past = run + page.run_count; run != past; ++run)
       put_run(out, run->begin, stretch_of(frame, run->begin, run->end));
   }
+  if (included_ == nullptr) return;
+  put_edit_head(out, included_->page, included_->body_crc, false, included_->runs.size());
+  out.put_raw(included_->runs);
 }
 
 Lsn Change::commit(RecordKind kind, ByteView note) {
@@ -180,7 +183,7 @@ Lsn Change::fill(const Reservation& place, RecordKind kind, ByteView note, std::
   parts.log.fill(place, kind, note, [this, &place](char* start) {
     Placer<true> out(start);
     encode(out);
-    if (page_count_ != 1 || !pages_[0].cleared) return;
+    if (page_count_ != 1 || !pages_[0].cleared || included_ != nullptr) return;
     Decoder edits({start, out.size()});
     if (cache_.parts().logged.suits({Edit::decode(edits).value_or(Edit()), place.start, place.end}))
       pages_[0].frame->value_at = place.end;
@@ -190,6 +193,7 @@ Lsn Change::fill(const Reservation& place, RecordKind kind, ByteView note, std::
     if (page.cleared && page_count_ == 1) parts.table.note_started(*page.frame, edit_bytes);
   }
   page_count_ = 0;
+  included_ = nullptr;
   stamped_ = nullptr;
   runs_.clear();
   return place.end;

@@ -15,11 +15,13 @@ std::size_t FrameTable::capacity_within(std::uint64_t bytes) {
   return bytes / (kPageBytes + sizeof(Frame) + kBucketBytes + kCheckpointBytes + kSpentBytes);
 }
 
-FrameTable::FrameTable(std::size_t capacity, SetAside set_aside, Shelve shelve, Announce announce)
+FrameTable::FrameTable(std::size_t capacity, SetAside set_aside, Shelve shelve, Announce announce,
+                       Farewell farewell)
     : capacity_(capacity),
       set_aside_(std::move(set_aside)),
       shelve_(std::move(shelve)),
       announce_(std::move(announce)),
+      farewell_(std::move(farewell)),
       mask_(std::bit_ceil(2 * capacity) - 1),
       page_memory_(capacity * kPageBytes),
       frame_memory_(capacity * sizeof(Frame)),
@@ -119,6 +121,7 @@ bool FrameTable::detach(Frame& frame) {
   const PagePin pinned = pin(frame);
   if (!pinned) return false;
   const PageId id = pinned.id();
+  if (farewell_ && !frame.dirty() && frame.pins.load() == 1) farewell_(pinned);
   {
     const std::lock_guard lock(latch_of(id));
     std::uint32_t only_ours = 1;

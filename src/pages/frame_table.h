@@ -30,8 +30,11 @@ class FrameTable {
   using Shelve = std::function<bool(const PagePin&)>;
   // Hears which frames are about to be shelved.
   using Announce = std::function<void(std::span<Frame* const>)>;
+  // Hears of a clean frame that is about to be freed, unless somebody pins it first.
+  using Farewell = std::function<void(const PagePin&)>;
 
-  FrameTable(std::size_t capacity, SetAside set_aside, Shelve shelve, Announce announce);
+  FrameTable(std::size_t capacity, SetAside set_aside, Shelve shelve, Announce announce,
+             Farewell farewell = {});
   FrameTable(const FrameTable&) = delete;
   FrameTable& operator=(const FrameTable&) = delete;
   ~FrameTable();
@@ -156,6 +159,7 @@ class FrameTable {
   const SetAside set_aside_;
   const Shelve shelve_;
   const Announce announce_;
+  const Farewell farewell_;
   const std::size_t mask_;
   AlignedBuffer page_memory_;
   AlignedBuffer frame_memory_;

@@ -72,6 +72,11 @@ class GroupEdits {
   [[nodiscard]] bool overdue() const;
   // No entry is past this.
   [[nodiscard]] Lsn newest() const { return newest_; }
+  // The position of the page's last entry. It must have one.
+  [[nodiscard]] Lsn newest_of(PageId page) const {
+    Decoder in(view_of(entries_).substr(last_[slot_of(page)] - 1));
+    return Entry::decode(in, group_).position;
+  }
   // About when it began to fill.
   [[nodiscard]] Lsn born() const { return born_; }
   void start_anew() { born_ = newest_, respilled_ = 0; }

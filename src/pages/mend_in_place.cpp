@@ -9,6 +9,8 @@ namespace {
 // standby that has replayed this log up to now has the very page that the files and pending edits stand for.
 Result<> fetch(PageCache::Parts& parts, const PagePin& pin, PageSource& standby) {
   const PageId page = pin.id();
+  // An edit through a stub needs no frame. One that began before the pin is in the log once this is free.
+  (void)PendingEdits::Slot(parts.pending, page);
   const Lsn applied = parts.position.applied();
   const AlignedBuffer copy(kPageBytes, AlignedBuffer::Pages::kSmall);
   const History before = TRY(standby.begin(applied)).history;

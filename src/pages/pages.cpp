@@ -78,6 +78,7 @@ bool PageCache::holds(PageId id) {
   return pinned && pinned.frame().ready();
 }
 
+Stubs& PageCache::stubs() const { return parts_->stubs; }
 Lsn PageCache::applied() const { return parts_->position.applied(); }
 bool PageCache::writable() const { return parts_->position.writable; }
 Log& PageCache::log() const { return parts_->log; }
@@ -127,7 +128,8 @@ PageStatistics PageCache::statistics() const {
           .disk_reads = parts_->base.disk_reads(),
           .pages_unpacked = parts_->base.pages_unpacked(),
           .pages_logged = parts_->logged.count(),
-          .absent_bytes = absent != nullptr ? std::max<std::uint64_t>(absent->count(), 1) * kPageBytes : 0};
+          .absent_bytes = absent != nullptr ? std::max<std::uint64_t>(absent->count(), 1) * kPageBytes : 0,
+          .stubs = parts_->stubs.statistics()};
 }
 
 }  // namespace tideline

@@ -14,6 +14,8 @@
 namespace tideline {
 
 class PageOrigin;
+class StubRules;
+class Stubs;
 
 struct PageOptions {
   std::uint64_t cache_bytes = kGiB;
@@ -24,7 +26,9 @@ struct PageOptions {
   std::uint64_t edit_bytes = 0;
   // For tests: what reading a page is taken to cost, in place of what is measured.
   std::optional<Duration> read_time = std::nullopt;
-  PageOrigin* origin = nullptr;  // Gives the absent pages, if there are any.
+  PageOrigin* origin = nullptr;           // Gives the absent pages, if there are any.
+  const StubRules* stub_rules = nullptr;  // Without them no page keeps a stub.
+  bool checks_stubs = false;              // See Stubs::check().
 
   [[nodiscard]] std::uint64_t pending_bytes() const {
     constexpr std::uint64_t kLeastFrameBytes = 4 * kMiB;  // Only tests go below it.
@@ -33,12 +37,19 @@ struct PageOptions {
   }
 };
 
+struct StubStatistics {
+  std::uint64_t count, bytes;
+  std::uint64_t edits, reads;  // Those that went through a stub, and so read no page.
+  std::uint64_t rewrites, wrong;
+};
+
 struct PageStatistics {
   std::uint64_t cached_pages, dirty_pages, pages_read, pages_written, checkpoints, page_count, disk_bytes;
   std::uint64_t pending_bytes, packed_bytes;
   std::uint64_t disk_reads, pages_unpacked;  // The two kinds of `pages_read`.
   std::uint64_t pages_logged;                // In place of being written.
   std::uint64_t absent_bytes;                // Zero only if the node is whole.
+  StubStatistics stubs;
 };
 
 // Starts under replay (see redo/replayer.h); start_writing() ends that. Thread-safe. Destruction
@@ -70,6 +81,7 @@ class PageCache {
   // Reads the absent ones of these pages in one go, up to prefetch_limit() of them.
   void prefetch(std::span<const PageId> pages);
   [[nodiscard]] std::size_t prefetch_limit() const { return usable_pages() / 32; }
+  [[nodiscard]] Stubs& stubs() const;
 
   // Every record up to here shows in the pages: the log's end on a primary, the replayed prefix
   // elsewhere. This is what a snapshot is.

@@ -8,6 +8,7 @@
 #include "pages/local_source.h"
 #include "pages/place_return.h"
 #include "pages/prefaulter.h"
+#include "pages/stubs.h"
 #include "pages/warmer.h"
 #include "runtime/allowance.h"
 
@@ -18,6 +19,7 @@ struct PageCache::Parts {
       : cache_bytes(options.cache_bytes),
         log(the_log),
         files(std::move(the_files)),
+        stubs(*this, options),
         base(
             *files, FrameTable::capacity_within(cache_bytes) * kPageBytes, options.read_time,
             [this] { return edits_and_versions(); }, [this] { pending.call_merger(); }),
@@ -30,7 +32,8 @@ struct PageCache::Parts {
             FrameTable::capacity_within(options.cache_bytes),
             [this] { return edits_and_versions() + base.packed_bytes(); },
             [this](const PagePin& pin) { return logged.clean(pin) || pending.shelve(pin); },
-            [this](std::span<Frame* const> frames) { pending.warm_for_shelving(frames); }),
+            [this](std::span<Frame* const> frames) { pending.warm_for_shelving(frames); },
+            [this](const PagePin& pin) { stubs.note_leaving(pin); }),
         prefaulter(table),
         loader(base, pending, log, position),
         logged(control.kept(), log, *files, table, pending, position),
@@ -59,13 +62,15 @@ struct PageCache::Parts {
 
   // What those take from the frames.
   [[nodiscard]] std::size_t edits_and_versions() const {
-    return std::min(std::min(files->positions().memory(), cache_bytes / 4) + pending.reserved(),
-                    PageOptions{cache_bytes}.pending_bytes());
+    return std::min(
+        std::min(files->positions().memory(), cache_bytes / 4) + pending.reserved() + stubs.memory(),
+        PageOptions{cache_bytes}.pending_bytes());
   }
 
   const std::uint64_t cache_bytes;
   Log& log;
   std::unique_ptr<PageFiles> files;
+  Stubs stubs;
   BasePages base;
   std::stop_source interruption;
   std::unique_ptr<Fetcher> fetcher;

@@ -60,6 +60,8 @@ class PendingEdits {
     [[nodiscard]] std::size_t bytes() const { return group_ != nullptr ? group_->bytes_of(page_) : 0; }
     // The position of its first edit, or Lsn::max().
     [[nodiscard]] Lsn oldest() const;
+    // That of its last edit. It must have one.
+    [[nodiscard]] Lsn newest() const { return group_->newest_of(page_); }
     // As apply_edit(), for each; see may_mend(). Edits that a whole page has already are forgotten.
     [[nodiscard]] bool apply(char* page, bool torn, Lsn consistent_at);
     void append(const Edit& edit, Lsn position);

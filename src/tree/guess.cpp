@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "tree/node.h"
+#include "tree/unread_leaf.h"
 
 namespace tideline {
 namespace {
@@ -29,7 +30,7 @@ void step_down(LeafGuess& guess, const TreeNode* node) {
 
 // All processors share a root's latch, so it is taken once.
 void leave_roots(PageCache& cache, std::span<LeafGuess> guesses) {
-  for (LeafGuess& guess : guesses) guess = {guess.tree, guess.key, root_of(guess.tree), kRoot};
+  for (LeafGuess& guess : guesses) guess = {guess.tree, guess.key, root_of(guess.tree), kRoot, guess.whole};
   for (std::size_t first = 0; first < guesses.size(); ++first) {
     if (guesses[first].level != kRoot) continue;
     visit(cache, guesses[first], [&](const TreeNode* root) {
@@ -44,7 +45,9 @@ void leave_roots(PageCache& cache, std::span<LeafGuess> guesses) {
 bool prefetch(PageCache& cache, std::span<const LeafGuess> guesses, bool leaves) {
   boost::container::small_vector<PageId, 64> pages;
   for (const LeafGuess& guess : guesses) {
-    if (guess.page != 0 && (guess.level == 0) == leaves) pages.push_back(page_id(guess.page));
+    if (guess.page == 0 || (guess.level == 0) != leaves) continue;
+    if (!leaves || !stub_spares_read(cache, guess.page, guess.key, guess.whole))
+      pages.push_back(page_id(guess.page));
   }
   cache.prefetch({pages.data(), pages.size()});
   return !pages.empty();

@@ -32,7 +32,6 @@ inline std::uint64_t head_of(ByteView key) {
   return left_head != right_head ? left_head < right_head : left < right;
 }
 
-// Part of the page format.
 std::uint16_t hash_of(ByteView key) {
   constexpr std::uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
   std::uint64_t hash = key.size();
@@ -87,6 +86,8 @@ class Boundaries {
 };
 
 }  // namespace
+
+std::uint16_t leaf_digest(ByteView key) { return hash_of(key); }
 
 std::uint16_t TreeNode::digest_of(ByteView key) const {
   if (level() == 0) return hash_of(key);
@@ -172,6 +173,25 @@ bool TreeNode::has_stale_low() const {
   return count() > 0;
 }
 
+NodeImage TreeNode::packed(std::span<const std::uint16_t> entries, ByteView high) const {
+  NodeImage image{};
+  store(image.data(),
+        NodeHeader{.count = static_cast<std::uint16_t>(entries.size()), .tree_serial = header().tree_serial});
+  std::size_t lowest = kPageBodyBytes;
+  std::size_t slots = 0;
+  const auto add = [&](ByteView bytes, std::uint16_t digest) {
+    lowest -= bytes.size();
+    store_raw(image.data() + lowest, bytes);
+    store(image.data() + slot_offset(slots++), Slot{static_cast<std::uint16_t>(bytes.empty() ? 0 : lowest),
+                                                    static_cast<std::uint16_t>(bytes.size()), digest});
+  };
+  add(low(), 0);
+  add(high, 0);
+  for (const std::uint16_t index : entries) add(cell(kFenceSlots + index), slot(kFenceSlots + index).digest);
+  CHECK(slot_offset(slots) <= lowest);
+  return image;
+}
+
 std::size_t TreeNode::child_index(Target target) const {
   std::size_t first = 0;
   std::size_t past = count();
@@ -241,7 +261,7 @@ void NodeEditor::insert(std::size_t index, ByteView key, ByteView value) {
   put_cell(added.offset, parts);
 }
 
-std::size_t NodeEditor::lowest_cell() const {
+std::size_t TreeNode::lowest_cell() const {
   const std::size_t slots = kFenceSlots + count();
   std::size_t lowest = kPageBodyBytes;
   for (std::size_t fence = 0; fence < kFenceSlots; ++fence) {
@@ -328,6 +348,8 @@ void NodeEditor::keep(std::span<const std::uint16_t> entries) {
   set_count(entries.size());
   put(slot_offset(kFenceSlots), bytes_of(slots).substr(0, entries.size() * sizeof(Slot)));
 }
+
+void NodeEditor::wipe_gap() { wipe(slot_offset(kFenceSlots + count()), lowest_cell()); }
 
 std::size_t NodeEditor::place(std::size_t size, std::size_t replaced) {
   lowest_cell_ = 0;

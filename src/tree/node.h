@@ -71,6 +71,9 @@ static_assert(kEmptyNodeBytes + 2 * kMaxKeyBytes + entry_bytes(0, sizeof(PageNum
 using EntryOrder = std::array<std::uint16_t, kMaxEntries>;
 using NodeImage = std::array<char, kPageBodyBytes>;
 
+// Of a key in a leaf's slot. Part of the page format.
+[[nodiscard]] std::uint16_t leaf_digest(ByteView key);
+
 // A view of a page body. Only belongs_to() is safe on a page that might be anything.
 class TreeNode {
  public:
@@ -112,12 +115,14 @@ class TreeNode {
   [[nodiscard]] std::optional<std::size_t> find(ByteView key) const;
   // Whether it has keys, and none begins with its low fence, which is then what is left of an erased one.
   [[nodiscard]] bool has_stale_low() const;
+  // A leaf of just these entries, with this upper fence, and with all its free bytes in one gap of zeros.
+  [[nodiscard]] NodeImage packed(std::span<const std::uint16_t> entries, ByteView high) const;
 
   // Inner nodes only. The node must cover the target.
   [[nodiscard]] std::size_t child_index(Target target) const;
   [[nodiscard]] PageNumber child(std::size_t index) const { return load<PageNumber>(value(index).data()); }
 
- protected:
+  // The layout, for this folder.
   static constexpr std::size_t slot_offset(std::size_t slot) {
     return sizeof(NodeHeader) + slot * sizeof(Slot);
   }
@@ -127,6 +132,9 @@ class TreeNode {
     return {body_ + place.offset, place.size};
   }
   [[nodiscard]] const char* body() const { return body_; }
+  [[nodiscard]] std::size_t lowest_cell() const;
+
+ protected:
   [[nodiscard]] std::uint16_t digest_of(ByteView key) const;
 
  private:
@@ -156,6 +164,8 @@ class NodeEditor : public TreeNode {
   void erase(std::size_t index);
   // Keeps just these entries, in this order.
   void keep(std::span<const std::uint16_t> entries);
+  // Zeroes what those two leave behind between the slots and the cells.
+  void wipe_gap();
 
  private:
   using Parts = std::initializer_list<ByteView>;
@@ -172,7 +182,6 @@ class NodeEditor : public TreeNode {
   [[nodiscard]] std::optional<std::size_t> find_gap(std::size_t size, std::size_t replaced) const;
   [[nodiscard]] std::optional<std::size_t> find_plain_gap(std::size_t size) const;
   [[nodiscard]] bool is_unused(std::size_t from, std::size_t to) const;
-  [[nodiscard]] std::size_t lowest_cell() const;
   void compact(std::size_t size, std::size_t replaced);
 
   Change* change_ = nullptr;

@@ -109,13 +109,19 @@ Result<std::size_t> Tree::split_child(Space& space, ReadNode parent, ByteView ke
   for (const std::uint16_t moved : order.subspan(cut.kept)) {
     upper.append(level > 0 && upper.count() == 0 ? ByteView() : full.key(moved), full.value(moved));
   }
-  auto left_image = load<NodeImage>(left.body());
-  NodeEditor lower(left_image);
-  lower.keep(order.first(cut.kept));
-  lower.set_high(cut.separator);
+  // To log the half that stays costs no more than to wipe the other, and a stub can then use all its room.
+  const bool anew = level == 0 && cut.kept <= order.size() * 5 / 8;
+  NodeImage left_image =
+      anew ? full.packed(order.first(cut.kept), cut.separator) : load<NodeImage>(left.body());
+  if (!anew) {
+    NodeEditor lower(left_image);
+    lower.keep(order.first(cut.kept));
+    lower.set_high(cut.separator);
+  }
 
   const WriteLatch right(claim.page());
   Change change(cache_);
+  if (anew) change.clear(left);
   change.write(left, 0, view_of(left_image));
   change.clear(right);
   change.write(right, 0, view_of(right_image));

@@ -1,6 +1,7 @@
 // Writes many rows of one leaf under one latch and in one log record. It writes just what the calls
 // for single rows would, and leaves them whatever is not plain: waits, conflicts and large values.
-#include "txn/state.h"
+#include "tree/unread_leaf.h"
+#include "txn/unread_rows.h"
 
 namespace tideline::txn {
 namespace {
@@ -31,7 +32,9 @@ class BatchWriter {
     while (done_ < writes_.size()) {
       TRY(state_.prepare_write(tree_.id(), writes_[done_].action == BatchWrite::kErase));
       const std::size_t first = done_;
-      const Obstacle obstacle = TRY(write_leaf());
+      PageNumber hint = state_.hints.of(tree_.id(), writes_[done_].key);
+      if (TRY(write_unread(hint))) continue;
+      const Obstacle obstacle = TRY(write_leaf(hint));
       if (obstacle == Obstacle::kOtherLeaf && done_ - first < kWritesOfScatteredLeaf) read_leaves_ahead();
       if (obstacle == Obstacle::kNotPlain) break;
       if (obstacle == Obstacle::kLaneIsFull) TRY(state_.lane.make_room(state_.draft.record.size()));
@@ -49,17 +52,35 @@ class BatchWriter {
   void read_leaves_ahead() {
     if (done_ < read_ahead_ || !Transaction::prefetching_pays()) return;
     std::vector<PageId> leaves;
+    PageNumber last = 0;
+    std::size_t before = 0;  // So many writes in a row had that leaf.
     for (read_ahead_ = done_; read_ahead_ < writes_.size() && leaves.size() < tree_.cache().prefetch_limit();
          ++read_ahead_) {
-      const PageId leaf = page_id(tree_.guess_leaf(writes_[read_ahead_].key));
-      if (leaf != PageId{} && (leaves.empty() || leaves.back() != leaf)) leaves.push_back(leaf);
+      const BatchWrite& write = writes_[read_ahead_];
+      const PageNumber leaf = tree_.guess_leaf(write.key);
+      before = std::exchange(last, leaf) == leaf ? before + 1 : 0;
+      if (leaf == 0 || (!leaves.empty() && leaves.back() == page_id(leaf))) continue;
+      if (write.action != BatchWrite::kInsert || before >= kWritesWorthACopy ||
+          !stub_spares_read(tree_.cache(), leaf, write.key, true))
+        leaves.push_back(page_id(leaf));
     }
     tree_.cache().prefetch(leaves);
   }
 
-  Result<Obstacle> write_leaf() {
-    const WriteNode leaf =
-        TRY(tree_.find<true>({writes_[done_].key}, state_.hints.of(tree_.id(), writes_[done_].key)));
+  // A leaf that gets many rows is read, since one record for all of them is far shorter.
+  Result<bool> write_unread(PageNumber& hint) {
+    const BatchWrite& write = writes_[done_];
+    if (write.action != BatchWrite::kInsert || !is_plain(write, {})) return false;
+    const std::size_t later = done_ + kWritesWorthACopy;
+    const bool written = TRY(
+        insert_unread(state_, tree_.id(), write.key, {.operation = Operation::kInsert, .value = write.value},
+                      hint, later < writes_.size() ? std::optional(writes_[later].key) : std::nullopt));
+    if (written) ++done_;
+    return written;
+  }
+
+  Result<Obstacle> write_leaf(PageNumber hint) {
+    const WriteNode leaf = TRY(tree_.find<true>({writes_[done_].key}, hint));
     state_.hints.remember(tree_.id(), writes_[done_].key, leaf.number());
     const WriteLatch versions = state_.lane.has_room(0) ? WriteLatch(state_.lane.last_page()) : WriteLatch();
     const std::size_t first = done_;
@@ -76,6 +97,9 @@ class BatchWriter {
     while (done_ < writes_.size() && (obstacle = write(node, writes_[done_])) == Obstacle::kNone) ++done_;
     if (done_ == first) return obstacle;
     if (copied) change.write(leaf.latch, 0, view_of(image_));
+    // Not where rows come in bulk: such leaves fill up, and need no stub.
+    if (!copied && writes_[first].action == BatchWrite::kInsert)
+      prepare_for_stub(tree_.cache(), change, leaf.latch);
     if (!records_.empty()) state_.lane.append(change, versions, records_);
     change.commit();
     return obstacle;

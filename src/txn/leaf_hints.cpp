@@ -28,7 +28,9 @@ void LeafHints::read_expected(PageCache& cache) {
   if (std::exchange(read_, true)) return;
   boost::container::small_vector<LeafGuess, 16> guesses;
   guesses.reserve(expected_.size());
-  for (const Expected& one : expected_) guesses.push_back({one.tree, key_of(one, one.key_bytes)});
+  for (const Expected& one : expected_)
+    guesses.push_back(
+        {.tree = one.tree, .key = key_of(one, one.key_bytes), .whole = one.known_bytes == one.key_bytes});
   guess_and_warm_leaves(cache, {guesses.data(), guesses.size()});
   for (std::size_t index = 0; index < guesses.size(); ++index) expected_[index].leaf = guesses[index].page;
 }

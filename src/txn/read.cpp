@@ -1,5 +1,5 @@
 // Reading single rows.
-#include "tree/tree.h"
+#include "tree/unread_leaf.h"
 #include "txn/history.h"
 #include "txn/state.h"
 
@@ -7,7 +7,20 @@ namespace tideline::txn {
 
 Result<bool> TransactionState::copy_newest(const Snapshot::View& view, TreeId tree, ByteView key,
                                            PageNumber hint, Row& row) {
-  auto leaf = Tree(database.cache, tree).find<false>({key}, hint != 0 ? hint : hints.of(tree, key));
+  const Tree handle(database.cache, tree);
+  if (hint == 0) hint = hints.of(tree, key);
+  if (UnreadLeaf unread(handle); !view.may_be_overtaken && TRY(unread.find(key, hint))) {
+    Bytes stored;  // Apart from the row, as the key may lie in its old value.
+    const UnreadLeaf::Answer answer = unread.look_up(key, stored);
+    if (answer == UnreadLeaf::Answer::kAbsent) return false;
+    if (answer == UnreadLeaf::Answer::kFound) {
+      row.key = row.key_storage.assign(key);
+      row.stored = stored;
+      row.leaf = hint;
+      return true;
+    }
+  }
+  auto leaf = handle.find<false>({key}, hint);
   if (!leaf) return reader.explain(view, leaf.error());
   hints.remember(tree, key, leaf->number());
   const auto index = leaf->node().find(key);

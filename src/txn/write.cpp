@@ -2,9 +2,11 @@
 #include <algorithm>
 
 #include "tree/large.h"
+#include "tree/unread_leaf.h"
 #include "txn/history.h"
 #include "txn/state.h"
 #include "txn/undo.h"
+#include "txn/unread_rows.h"
 
 namespace tideline::txn {
 namespace {
@@ -196,6 +198,7 @@ Result<std::optional<RowHeader>> RowWriter::put(Newest& newest, ByteView key, co
   Change change(tree_.cache());
   NodeEditor leaf(change, newest.leaf.latch);
   newest.index ? leaf.replace(*newest.index, draft.stored) : leaf.append(key, draft.stored);
+  if (!newest.index) prepare_for_stub(tree_.cache(), change, newest.leaf.latch);
   lane.append(change, versions, draft.record);
   draft.add_waypoint(primary_->waypoints, tree_.cache());
   change.commit();
@@ -221,8 +224,9 @@ Result<> RowWriter::hand_back(Newest& newest, Row& row) {
 }
 
 Result<Insertion> RowWriter::insert(ByteView key, const NewVersion& version, Row* existing, Holder holder) {
-  std::optional<RowHeader> checked_erasure;
-  for (PageNumber hint = state_.hints.of(tree_.id(), key);;) {
+  PageNumber hint = state_.hints.of(tree_.id(), key);
+  if (TRY(insert_unread(state_, tree_.id(), key, version, hint))) return Insertion::kDone;
+  for (std::optional<RowHeader> checked_erasure;;) {
     Newest newest = TRY(latch_newest(key, hint, Locks::kIgnore, holder));
     if (newest.held) return Insertion::kHeld;
     hint = newest.leaf.number();

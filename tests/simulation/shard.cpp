@@ -20,6 +20,7 @@ Config choose_settings() {
   config.archive_interval = one_of<Duration>({200ms, 1s});
   config.cache_size = one_of({2 * kMiB, 4 * kMiB, 16 * kMiB});
   config.edit_memory = one_of<std::uint64_t>({0, 8 * kKiB, 32 * kKiB});
+  config.leaf_stubs = dice().one_in(2) ? "checked" : "on";
   config.log_buffer = 4 * kMiB;
   config.log_segment = one_of<std::uint64_t>({0, 64 * kKiB, 256 * kKiB});
   config.standby_log_limit = one_of<std::uint64_t>({0, 0, 0, kMiB});

@@ -47,6 +47,9 @@ void Watch::note(const Host& host, const NodeStatus& status) {
   if (!host.is(status.state)) count(fmt::format("nodes became {}", name_of(status.state)));
   if (host.status && status.pages.pages_unpacked > host.status->pages.pages_unpacked)
     count("pages unpacked", status.pages.pages_unpacked - host.status->pages.pages_unpacked);
+  if (host.status && status.pages.stubs.edits > host.status->pages.stubs.edits)
+    count("insertions through stubs", status.pages.stubs.edits - host.status->pages.stubs.edits);
+  if (status.pages.stubs.wrong != 0) broken("wrong stub", "{} found one", host.machine.name);
   check_second_copy(host, status);
   archived_ = std::max(archived_, status.archived);
   if (!host.is(status.state) || !host.serves() || host.status->role_changes != status.role_changes) return;

@@ -61,6 +61,7 @@ def seeded_settings(rng: random.Random, known: set[str]) -> list[str]:
         "failover_timeout": ["400ms", "1s"],
     }
     drawn = {key: rng.choice(values) for key, values in choices.items()}
+    drawn["leaf_stubs"] = "checked" if drawn["edit_memory"] == "0" else "on"
     return [f"{key}={value}" for key, value in drawn.items() if key in known]
 
 

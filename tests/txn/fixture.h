@@ -4,6 +4,7 @@
 #include <map>
 
 #include "support/storage.h"
+#include "tree/leaf_stub.h"
 #include "txn/parts.h"
 #include "txn/transaction.h"
 
@@ -18,7 +19,8 @@ class TestNode {
  public:
   explicit TestNode(DatabaseOptions options = {.background_clean_up = false},
                     std::uint64_t cache_bytes = 16 * kMiB)
-      : storage({.cache_bytes = cache_bytes}), options_(std::move(options)) {
+      : TestNode(std::move(options), {.cache_bytes = cache_bytes, .stub_rules = &leaf_stub_rules()}) {}
+  TestNode(DatabaseOptions options, const PageOptions& pages) : storage(pages), options_(std::move(options)) {
     database.emplace(*storage.cache, options_);
   }
 

@@ -197,6 +197,14 @@ void add_storage(Metrics& metrics, const NodeStatus& status) {
               status.pages.packed_bytes);
   metrics.add("cache_edits_bytes", "The part of the cache that holds edits of pages.",
               status.pages.pending_bytes);
+  const StubStatistics& stubs = status.pages.stubs;
+  metrics.add("cache_stubs_bytes", "The part of the cache that holds stubs of leaves.", stubs.bytes);
+  metrics.add("cache_stubs", "Leaves that have a stub.", stubs.count);
+  metrics.add("stub_insertions_total", "Insertions that read no leaf, thanks to its stub.", stubs.edits);
+  metrics.add("stub_lookups_total", "Lookups of a key that read no leaf, likewise.", stubs.reads);
+  metrics.add("stub_rewrites_total", "Leaves that were logged whole, so that a stub can use their room.",
+              stubs.rewrites);
+  metrics.add("stubs_wrong_total", "Stubs that failed a check, and were not used.", stubs.wrong);
   metrics.add("pages_written_total", "Pages written to disk.", status.pages.pages_written);
   metrics.add("pages_logged_total", "Pages of large values that stayed in the log, and were not written.",
               status.pages.pages_logged);

@@ -1,5 +1,6 @@
 #include "node/config/config.h"
 
+#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -62,6 +63,17 @@ ValueKind name(std::string Config::* member) {
   ValueKind field = text(member);
   field.read = [=](Config& config, const Given& given) -> Result<> {
     if (!given.text.empty()) TRY(check_name("the name", given.text));
+    config.*member = given.text;
+    return {};
+  };
+  return field;
+}
+
+ValueKind one_of(std::string Config::* member, const std::vector<std::string_view>& words) {
+  ValueKind field = text(member);
+  field.read = [=](Config& config, const Given& given) -> Result<> {
+    if (std::ranges::count(words, given.text) == 0)
+      return fail(ErrorCode::kInvalid, "it must be one of: {}", fmt::join(words, ", "));
     config.*member = given.text;
     return {};
   };
@@ -317,6 +329,7 @@ const std::vector<Setting>& settings() {
 
     {"Memory and disk", "cache_size", size(&C::cache_size, 16 * kMiB), "The page cache, with its bookkeeping. Part of it holds pages compressed, when that spares reads.", kAtRestart},
     {"Memory and disk", "edit_memory", size(&C::edit_memory, 0), "The most of `cache_size` that may keep small changes, so that a page is written once for many. A primary uses up to a third of it. 0, and the limit, is three quarters.", kAtRestart},
+    {"Memory and disk", "leaf_stubs", one_of(&C::leaf_stubs, {"on", "off", "checked"}), "Whether rows are inserted without reading their pages, with the help of a summary in memory. `checked` reads them all the same, and stops the node if a summary is wrong.", kAtRestart},
     {"Memory and disk", "query_memory", size(&C::query_memory, 64 * kMiB), "All that clients' statements, plans and cursors may hold. 0 is a quarter of `cache_size`, and at least 1 GiB.", kAtRestart},
     {"Memory and disk", "log_buffer", size(&C::log_buffer, 4 * kMiB), "Recent log kept in memory.", kAtRestart},
     {"Memory and disk", "log_limit", size(&C::log_limit, 64 * kMiB), "The most log to keep on disk; writes are refused beyond it. 0 is what the disk allows.", kAtRestart},

@@ -104,6 +104,9 @@ struct Config {
   std::uint64_t cache_size = kGiB;
   std::uint64_t query_memory = 0;
   std::uint64_t edit_memory = 0;
+  // `checked` is for tests and for doubts: it reads every leaf that a stub would spare. See
+  // journal/leaf-stubs.md.
+  std::string leaf_stubs = "on";
   std::uint64_t log_buffer = 128 * kMiB;
   std::uint64_t log_limit = 0;    // 0 is what the disk allows.
   std::uint64_t log_segment = 0;  // Not a setting: simulations fix the size of segments. 0 goes by the rate.

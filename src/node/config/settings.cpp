@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tree/leaf_stub.h"
+
 namespace tideline {
 
 EtcdOptions etcd_options(const Config& config) {
@@ -47,7 +49,9 @@ PageOptions page_options(const Config& config) {
   PageOptions options{.cache_bytes = config.cache_size,
                       .redo_bytes = config.redo_distance,
                       .redo_time = config.redo_time,
-                      .edit_bytes = config.edit_memory};
+                      .edit_bytes = config.edit_memory,
+                      .stub_rules = config.leaf_stubs == "off" ? nullptr : &leaf_stub_rules(),
+                      .checks_stubs = config.leaf_stubs == "checked"};
   // Otherwise the checkpointer alone could hold the log at its limit.
   if (config.log_limit != 0) options.redo_bytes = std::min(options.redo_bytes, config.log_limit / 4);
   return options;
