@@ -49,8 +49,11 @@ std::optional<Path> Bin::take(std::uint64_t least_bytes) {
   return take_best([&](std::uint64_t size) { return size > least_bytes ? size : 0; });
 }
 
-std::optional<Path> Bin::take_within(std::uint64_t most_bytes) {
-  return take_best([&](std::uint64_t size) { return size <= most_bytes ? size : 0; });
+std::optional<Path> Bin::take_near(std::uint64_t bytes, std::uint64_t most_bytes) {
+  return take_best([&](std::uint64_t size) -> std::uint64_t {
+    if (size > most_bytes) return 0;
+    return size >= bytes ? UINT64_MAX - size : size;
+  });
 }
 
 // The oldest is left, since empty() may be shortening it.

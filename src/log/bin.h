@@ -25,8 +25,9 @@ class Bin {
   [[nodiscard]] Result<> empty(std::uint64_t bytes);
   // Gives its largest file back for reuse, if that has more than this size.
   [[nodiscard]] std::optional<Path> take(std::uint64_t least_bytes);
-  // The same for the largest file of at most this size.
-  [[nodiscard]] std::optional<Path> take_within(std::uint64_t most_bytes);
+  // The same for the smallest file that holds `bytes` and has at most `most_bytes`, or else the largest that
+  // is smaller.
+  [[nodiscard]] std::optional<Path> take_near(std::uint64_t bytes, std::uint64_t most_bytes);
   [[nodiscard]] std::uint64_t bytes() const;
   // Whether its files take memory, and no disk.
   [[nodiscard]] bool in_memory() const { return in_memory_; }

@@ -133,7 +133,7 @@ std::uint64_t LogKeeper::slack_bytes(Space space) const {
 // Retention gives log up in bursts and load comes back after a lull, so recycling keeps more than is
 // wanted at once.
 std::uint64_t LogKeeper::most_ahead(Space space) const {
-  return wanted_ahead() + std::min({4 * peak_bytes_, kMostSpareBytes, slack_bytes(space)});
+  return wanted_ahead() + std::min({4 * peak_bytes_.load(), kMostSpareBytes, slack_bytes(space)});
 }
 
 Result<> LogKeeper::cover(Lsn until, bool may_use_reserve) {
@@ -191,7 +191,11 @@ Result<bool> LogKeeper::step() {
   measure_rate(flushed);
   const Space found = TRY(space());
   update_admission(flushed, found);
-  if (!collector_ && start() > Lsn()) collector_.emplace(control_.kept(), segments_.bin(), options_);
+  if (!collector_ && start() > Lsn()) {
+    collector_.emplace(control_.kept(), segments_.bin(), options_,
+                       Collector::Load{.bytes_per_second = [this] { return peak_bytes_ / kRateSeconds; },
+                                       .segment_bytes = [this] { return segment_bytes(); }});
+  }
   TRY(empty_bin(found));
   TRY(record_reach());
   // Retiring comes first, as it may yield the very segment that is wanted.
@@ -200,7 +204,8 @@ Result<bool> LogKeeper::step() {
 }
 
 // Freeing even a slice can hold up every write to the disk for 30 ms. So under load, space that nobody
-// misses trickles back over minutes. It goes faster as the bin fills, and all at once when it is wanted.
+// is about to reuse trickles back over minutes. It goes faster as the bin fills, and all at once when it is
+// wanted.
 Result<> LogKeeper::empty_bin(Space space) {
   Bin& bin = segments_.bin();
   if (space.free_bytes < 4 * space.reserve_bytes) return bin.empty(bin.bytes());
@@ -210,6 +215,8 @@ Result<> LogKeeper::empty_bin(Space space) {
   if (const std::uint64_t reusable = peak_bytes_ + kLeastReusableBytes; bin.in_memory() && held > reusable)
     return bin.empty(kBinSliceBytesInMemory);
   const bool patient = now() < busy_at_ + kLull && held <= slack_bytes(space);
+  // The collector frees files in bursts, and the log and the next packs take them again.
+  if (patient && held <= peak_bytes_ + control_.kept().files().bytes() / 16) return {};
   const Duration trickle = kBinPatience / static_cast<std::int64_t>(held / kBinSliceBytes + 1);
   if (now() < bin_emptied_at_ + (patient ? std::max(trickle, kBinTick) : kBinTick)) return {};
   const Result<> emptied = bin.empty(std::max(kBinSliceBytes, held / 1000));

@@ -125,12 +125,12 @@ class LogKeeper {
   std::atomic<Lsn> covered_until_{};  // No segment before it is spare, however far behind the flush is.
   std::atomic<std::uint64_t> recent_bytes_ = 0;    // The log written lately; older bytes count ever less.
   std::atomic<std::uint64_t> demanded_bytes_ = 0;  // What it might have been with segments to spare.
+  std::atomic<std::uint64_t> peak_bytes_ = 0;      // The highest recent_bytes_, fading slowly.
   std::atomic<Lsn> wake_at_ = Lsn::max();
 
-  Mutex positions_mutex_;         // Held from choosing a position until the control file has it.
-  Mutex step_mutex_;              // Guards the next nine.
-  std::uint64_t peak_bytes_ = 0;  // The highest recent_bytes_, fading slowly.
-  Instant busy_at_ = now();       // A node that has just started is about to be busy.
+  Mutex positions_mutex_;    // Held from choosing a position until the control file has it.
+  Mutex step_mutex_;         // Guards the next eight.
+  Instant busy_at_ = now();  // A node that has just started is about to be busy.
   Instant bin_emptied_at_ = now();
   ReceivingLimit receiving_;
   Lsn measured_;

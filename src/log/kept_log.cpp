@@ -86,6 +86,7 @@ class FolderKeptLog final : public KeptLog {
     const MutexLock lock(mutex_);
     history_ = std::make_shared<const History>(history);
   }
+  std::size_t usual_record_bytes() const override { return reader_.usual_record_bytes(); }
   KeptFiles& files() override { return files_; }
   RecordOwner& owner() override { return owner_; }
 

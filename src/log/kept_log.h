@@ -71,6 +71,8 @@ class KeptLog {
   using CopyRecent = std::function<bool(Lsn from, ByteSpan into)>;
   virtual void set_recent_log(CopyRecent copy) = 0;
   virtual void set_history(const History& history) = 0;
+  // Few records that were read lately were larger.
+  [[nodiscard]] virtual std::size_t usual_record_bytes() const = 0;
   [[nodiscard]] virtual KeptFiles& files() = 0;
   // Whichever is set. Without one, it lists nothing and gives kStopped.
   [[nodiscard]] virtual RecordOwner& owner() = 0;

@@ -1,8 +1,11 @@
 // What the model in tests/simulation leaves open.
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "log/fixture.h"
 #include "log/kept/choice.h"
+#include "log/kept/heat.h"
 #include "log/kept/pack.h"
 #include "runtime/fault.h"
 #include "support/sync_watch.h"
@@ -253,6 +256,126 @@ TEST(Pack, IsNotFinishedIfTheDiskDroppedAWrite) {
   }
 }
 
+// One pack with a parity, in place of the segments that held its records.
+struct LargePack : Kept {
+  static constexpr std::size_t kValues = 1500;
+
+  LargePack() {
+    for (std::size_t index = 0; index < kValues; ++index) {
+      Bytes& value = values.emplace_back(7000 + index % 7, '\0');
+      std::ranges::generate(value, [&] { return static_cast<char>(random()); });
+      kept().keep(ends.emplace_back(node.write(value)));
+    }
+    const Lsn end = node.write_random(20 * kMiB, random);
+    must(node.control->update([&](ControlState& state) { state.redo = end; }));
+    CHECK(eventually([&] { return kept().files().ending_at(ends.back())->kept; }));
+    pack = {Lsn(), kept().files().ending_at(ends.back())->end, kept().files().next_pack_number()};
+  }
+
+  [[nodiscard]] KeptLog& kept() const { return node.control->kept(); }
+  [[nodiscard]] Path unfinished() const { return node.dir.path() / "pack"; }
+
+  // The disk drops these stretches.
+  Result<> write_pack(const std::vector<std::pair<std::uint64_t, std::size_t>>& dropped) {
+    PackWriter writer(must(File::open(unfinished(), {.create = true, .direct = true})), pack.pack, kValues);
+    for (const Lsn& end : ends) {
+      must(kept().read({&end, 1}, Urgency::kBulk, [&](std::size_t, const Record& record) {
+        must(writer.add(end, stored_bytes(record)));
+      }));
+    }
+    std::atomic<bool> has_dropped = false;
+    const auto finisher = std::this_thread::get_id();
+    const ArmedFault drop("file.sync", [&]() -> Result<> {
+      if (std::this_thread::get_id() != finisher || has_dropped.exchange(true)) return {};
+      for (const auto& [offset, size] : dropped)
+        TRY(TRY(File::open(unfinished(), {.write = true})).write_at(offset, Bytes(size, 'x')));
+      return {};
+    });
+    pack.bytes = TRY(writer.finish());
+    return {};
+  }
+
+  Path install() {
+    Bin bin(node.dir.path());
+    must(kept().files().install(pack, unfinished(), bin));
+    return kept().files().folder() / pack.name();
+  }
+
+  [[nodiscard]] std::size_t count_right() const {
+    std::size_t count = 0;
+    must(kept().read(ends, Urgency::kMiss, [&](std::size_t index, const Record& record) {
+      EXPECT_TRUE(record.edits == values[index]);
+      ++count;
+    }));
+    return count;
+  }
+
+  static constexpr std::uint64_t kIndexBytes = 14 * kDirectAlignment;
+  std::vector<Bytes> values;
+  std::vector<Lsn> ends;
+  RecordFile pack;
+};
+
+TEST_F(LargePack, IsNotFinishedIfTheDiskDroppedAWholeWriteOrAnyOfItsIndexOrParity) {
+  must(write_pack({}));
+  const std::uint64_t size = pack.bytes;
+  for (const std::uint64_t row : {0, 4, 9})
+    EXPECT_TRUE(fails_with(write_pack({{kIndexBytes + row * kMiB + 4096, 256 * kKiB}}), ErrorCode::kIo));
+  for (const std::uint64_t block : {std::uint64_t{0}, kIndexBytes - 4096, size - kMiB, size - 4096})
+    EXPECT_TRUE(fails_with(write_pack({{block, 4096}}), ErrorCode::kIo));
+}
+
+TEST_F(LargePack, LosesNothingToADropThatTheSamplesMiss) {
+  must(write_pack({{kIndexBytes, 8192}, {kIndexBytes + 5 * kMiB + 256 * kKiB, 200 * kKiB}}));
+  install();
+  EXPECT_EQ(count_right(), kValues);
+}
+
+TEST_F(LargePack, LosesNothingToLaterDamageOfUpToAMegabyte) {
+  must(write_pack({}));
+  const Path path = install();
+  const Bytes whole = must(read_file(path));
+  // Across two rows, and in the last one, which is short.
+  for (const auto& [offset, size] :
+       {std::pair(kIndexBytes + 700 * kKiB, kMiB), {pack.bytes - kMiB - 12288, 12288}}) {
+    const File file = must(File::open(path, {.write = true}));
+    must(file.write_at(offset, Bytes(size, '\0')));
+    must(file.sync());
+    EXPECT_EQ(count_right(), kValues);
+    must(file.write_at(offset, ByteView(whole).substr(offset, size)));
+  }
+}
+
+TEST_F(LargePack, GivesNoWrongRecordWhereTheParityDoesNotSuffice) {
+  must(write_pack({{kIndexBytes + 8192, 4096}, {kIndexBytes + kMiB + 8192, 4096}}));
+  install();
+  EXPECT_THAT(count_right(), testing::AllOf(testing::Lt(kValues), testing::Ge(kValues - 4)));
+}
+
+TEST_F(LargePack, KeepsTheBlocksOfAReusedFileOnlyIfAsked) {
+  for (const std::uint64_t kept_bytes : {std::uint64_t{0}, 16 * kMiB}) {
+    File file = must(File::open(unfinished(), {.create = true}));
+    must(file.truncate(16 * kMiB));
+    PackWriter writer(std::move(file), 5, 1);
+    must(writer.add(Lsn(9000), values.front()));
+    const std::uint64_t size = must(writer.finish(kept_bytes));
+    EXPECT_EQ(size, std::max(kept_bytes, writer.used_bytes()));
+  }
+}
+
+TEST_F(LargePack, ARecordThatIsLargerThanTheUsualOnesIsFoundInItsSegment) {
+  const Lsn larger = node.write(Bytes(8500, 'v'));
+  node.write_random(kMiB, random);
+  node.reopen();  // So that it is not in memory.
+  for (int round = 0; round < 2; ++round) ASSERT_EQ(count_right(), kValues);
+  ASSERT_LT(kept().usual_record_bytes(), 7100);
+  Bytes found;
+  must(kept().read({&larger, 1}, Urgency::kMiss,
+                   [&](std::size_t, const Record& record) { found = record.edits; }));
+  EXPECT_TRUE(found == Bytes(8500, 'v'));
+  EXPECT_GT(kept().usual_record_bytes(), 8500);
+}
+
 TEST_F(Kept, TheNumberOfAPackThatIsAwayIsNotGivenAgain) {
   const std::uint64_t number = node.control->kept().files().next_pack_number();
   node.reopen();
@@ -291,6 +414,38 @@ TEST(Choice, TakesTheEmptiestFirstAndNoMoreThanIsWanted) {
   EXPECT_THAT(choose_runs(files, kGiB, {500, 1000}), ElementsAre(FileRun(2, 3))) << "no more fits the disk";
 }
 
+TEST(Choice, FillsPacksFromTheOldestOfFilesThatAreAlike) {
+  std::vector<FileUse> files(9, {64 * kMiB, 2000});
+  files[4] = {64 * kMiB, 1950};
+  EXPECT_THAT(choose_runs(files, 300 * kMiB, {8000, 8000}), ElementsAre(FileRun(0, 4), FileRun(4, 8)));
+}
+
+TEST(Choice, WaitsWithAFileWhoseRecordsDieFast) {
+  FileHeat heat;
+  const Lsn cold(0);
+  const Lsn full(1);
+  const Lsn hot(2);
+  heat.observe(std::vector<FileHeat::Count>{{cold, 0, 3010}, {full, 0, 8000}, {hot, 0, 3000}});
+  heat.observe(std::vector<FileHeat::Count>{{cold, 0, 3000}, {full, 0, 7500}, {hot, 0, 2000}});
+  std::vector<FileUse> files{{64 * kMiB, 3000}, {64 * kMiB, 7500}, {64 * kMiB, 2000}};
+  EXPECT_THAT(choose_runs(files, 1, {8000, 8000}), ElementsAre(FileRun(2, 3)));
+  for (const Lsn start : {cold, full, hot}) files[start.offset()].heat = heat.of(start);
+  EXPECT_THAT(choose_runs(files, 1, {8000, 8000}), ElementsAre(FileRun(0, 1)));
+  heat.observe(std::vector<FileHeat::Count>{{hot, 7, 2000}});
+  EXPECT_EQ(heat.of(hot), 1) << "a pack has taken its place";
+}
+
+TEST(Choice, APeakGetsMoreRoomIfTheDiskHasItAndGivesItBackUnhurried) {
+  const FileUse all{15 * kGiB, 1'000'000};
+  const ReservedDisk roomy{100 * kGiB, 512 * kMiB};
+  KeptPace pace(0);
+  EXPECT_GT(pace.judge(all, roomy, false, 300 * kMiB).bytes, all.bytes);
+  EXPECT_LT(pace.judge(all, {kGiB, 512 * kMiB}, false, 300 * kMiB).bytes, all.bytes);
+  const KeptGoal after = pace.judge(all, roomy, false, kMiB);
+  EXPECT_LT(after.bytes, 13 * kGiB);
+  EXPECT_FALSE(after.hurried);
+}
+
 TEST(Choice, SeesTheGarbageAmongSmallRecordsOnceTheyAreMeasured) {
   EXPECT_THAT(choose_runs(std::array{FileUse{64 * kMiB, 11'000}}, 1, {8000, 8000}), IsEmpty());
   EXPECT_THAT(choose_runs(std::array{FileUse{64 * kMiB, 11'000, 32 * kMiB}}, 1, {8000, 8000}),
@@ -302,6 +457,12 @@ TEST(Choice, NeverTakesAPackThatHasNoGarbage) {
     const FileUse pack{PackWriter::most_bytes(records), records};
     EXPECT_THAT(choose_runs(std::array{pack, pack}, kGiB, {20'000, 20'000}), IsEmpty());
   }
+}
+
+TEST(Choice, NorALooseOneUntilTheDiskIsShort) {
+  const FileUse loose{PackWriter::most_bytes(5000) / 3 * 4, 5000};
+  EXPECT_THAT(choose_runs(std::array{loose}, kGiB, {8000, 8000, true}), IsEmpty());
+  EXPECT_THAT(choose_runs(std::array{loose}, kGiB, {8000, 8000, false}), ElementsAre(FileRun(0, 1)));
 }
 
 TEST(Choice, TheBudgetGivesWayToAFullDisk) {

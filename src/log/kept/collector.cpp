@@ -55,11 +55,12 @@ class StretchFinder {
 
 }  // namespace
 
-Collector::Collector(KeptLog& kept, Bin& bin, const LogOptions& options)
+Collector::Collector(KeptLog& kept, Bin& bin, const LogOptions& options, Load load)
     : kept_(kept),
       files_(kept.files()),
       bin_(bin),
       options_(options),
+      load_(std::move(load)),
       census_time_(census_time_for(files_.bytes() / kMostValueRecordBytes)),
       thread_(start_task("log-collector", [this](const std::stop_token& stop) { run(stop); })) {}
 
@@ -158,6 +159,7 @@ Result<> Collector::collect(const std::stop_token& stop) {
   TRY(fault_point("log.kept.counted"));
 
   std::vector<SharedRecordFile> needed;
+  std::vector<FileHeat::Count> counts;
   for (std::size_t index = 0; index < listed.size(); ++index) {
     if (samples[index].count() == 0) {
       TRY(files_.give_up(listed[index], bin_));
@@ -166,21 +168,32 @@ Result<> Collector::collect(const std::stop_token& stop) {
     }
     samples[needed.size()] = samples[index];
     needed.push_back(listed[index]);
+    counts.emplace_back(listed[index]->start, listed[index]->pack, samples[index].count());
     all.bytes += listed[index]->bytes;
   }
+  heat_.observe(counts);
 
   ReservedDisk room = TRY(disk());
   room.free_bytes += bin_.bytes();
-  const auto [budget, hurried] = pace_.judge(all, room, kept_.owner().is_catching_up());
+  const auto [budget, hurried] =
+      pace_.judge(all, room, kept_.owner().is_catching_up(), load_.bytes_per_second());
+  // What the load is granted must go when it ends, though no record may die then.
+  if (const std::uint64_t calm = kept_budget(all, room, false); budget > calm && all.bytes > calm)
+    ++files_.uncounted_bytes();
   if (all.bytes <= budget) return {};
-  const std::vector<FileUse> uses = TRY(weigh(needed, samples, is_short_of_room(all, room)));
+  is_short_ = is_short_of_room(all, room);
+  const std::vector<FileUse> uses = TRY(weigh(needed, samples));
   // The packs that are under way must leave some of the disk to the log.
   const std::uint64_t most_bytes = room.free_bytes / (KeptFiles::kUnfinishedPacks.size() + 1);
+  // With its index and parity, a pack should fit into the file of a segment. Those are what collection frees.
+  const std::uint64_t usual_bytes = std::min({load_.segment_bytes(), room.reserve_bytes / 8, most_bytes});
+  const std::uint64_t overhead =
+      PackWriter::bytes_for(usual_bytes / kept_.usual_record_bytes() + 1, usual_bytes) - usual_bytes;
   const std::vector<FileRun> runs =
       choose_runs(uses, all.bytes - budget,
-                  {.usual = std::min({options_.largest_segment_bytes, room.reserve_bytes / 8, most_bytes}) /
-                            kMostValueRecordBytes,
-                   .most = most_bytes / kMostValueRecordBytes});
+                  {.usual = (usual_bytes - std::min(usual_bytes, overhead)) / kMostValueRecordBytes,
+                   .most = most_bytes / kMostValueRecordBytes,
+                   .may_be_loose = !is_short_});
   if (runs.empty()) return {};
 
   std::vector<Extent> chosen;
@@ -191,16 +204,19 @@ Result<> Collector::collect(const std::stop_token& stop) {
   return {};
 }
 
-// With room to spare, each record counts at its largest. That would hide most garbage among small ones.
+// With room to spare, each record counts at the usual size. That may hide most garbage among small ones.
 Result<std::vector<FileUse>> Collector::weigh(std::span<const SharedRecordFile> files,
-                                              std::span<const RecordSample> samples, bool is_short) {
+                                              std::span<const RecordSample> samples) {
   std::vector<FileUse> uses;
   std::size_t measured = 0;
+  const std::uint64_t usual = kept_.usual_record_bytes();
   for (std::size_t index = 0; index < files.size(); ++index) {
     const RecordFile& file = *files[index];
     // With more records than a pack holds, a file is in no run.
-    uses.push_back({file.bytes, is_spared(file) ? PackWriter::kMostRecords + 1 : samples[index].count()});
-    if (!is_short) continue;
+    const std::uint64_t records = is_spared(file) ? PackWriter::kMostRecords + 1 : samples[index].count();
+    uses.push_back(
+        {file.bytes, records, records * (is_short_ ? kMostValueRecordBytes : usual), heat_.of(file.start)});
+    if (!is_short_) continue;
     if (const std::optional<std::uint64_t> known = sizes_.known(file, samples[index].count())) {
       uses.back().record_bytes = *known;
     } else if (++measured <= kMostMeasuredFiles) {
@@ -242,7 +258,7 @@ Result<> Collector::pack(Extent stretch, std::vector<Lsn> ends, const Path& unfi
   }
   pack.bytes = written ? written->bytes : 0;
   const Result<> installed = written ? files_.install(pack, unfinished, bin_) : fail(written.error());
-  if (installed) sizes_.note(pack, ends.size(), pack.bytes);
+  if (installed) sizes_.note(pack, ends.size(), written->used_bytes);
   if (!installed) (void)bin_.discard(unfinished);
   return installed;
 }
@@ -272,7 +288,11 @@ bool Collector::is_spared(const RecordFile& file) {
 Result<Collector::Written> Collector::write_pack(const RecordFile& pack, std::span<const Lsn> ends,
                                                  const Path& unfinished, const std::stop_token& stop) {
   constexpr std::size_t kBatchRecords = 128;
-  if (const std::optional<Path> spare = bin_.take_within(PackWriter::most_bytes(ends.size()) / 8 * 7)) {
+  const std::uint64_t expected = PackWriter::bytes_for(ends.size(), ends.size() * kept_.usual_record_bytes());
+  // Freeing and taking blocks holds up commits, so a large pack rather leaves a part of its file empty.
+  const bool may_be_loose = !is_short_ && expected >= PackWriter::kLeastBytesWithParity;
+  const std::uint64_t most_bytes = may_be_loose ? expected / 3 * 4 : expected;
+  if (const std::optional<Path> spare = bin_.take_near(expected, most_bytes)) {
     if (!rename_file(*spare, unfinished)) TRY(bin_.discard(*spare));
   }
   PackWriter writer(TRY(File::open(unfinished, {.create = true, .direct = true})), pack.pack, ends.size());
@@ -291,7 +311,8 @@ Result<Collector::Written> Collector::write_pack(const RecordFile& pack, std::sp
       records.at(index).clear();
     }
   }
-  return Written{.bytes = TRY(writer.finish())};
+  const std::uint64_t bytes = TRY(writer.finish(may_be_loose ? most_bytes : 0));
+  return Written{.bytes = bytes, .used_bytes = writer.used_bytes()};
 }
 
 }  // namespace tideline

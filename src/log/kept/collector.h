@@ -3,6 +3,7 @@
 
 #include "log/kept/choice.h"
 #include "log/kept/files.h"
+#include "log/kept/heat.h"
 #include "log/kept/record_sizes.h"
 #include "log/log.h"
 #include "runtime/task.h"
@@ -11,7 +12,13 @@ namespace tideline {
 
 class Collector {
  public:
-  Collector(KeptLog& kept, Bin& bin, const LogOptions& options);
+  // How the log is written.
+  struct Load {
+    std::function<std::uint64_t()> bytes_per_second;  // Lately.
+    std::function<std::uint64_t()> segment_bytes;
+  };
+
+  Collector(KeptLog& kept, Bin& bin, const LogOptions& options, Load load);
 
  private:
   using Extent = Segments::Extent;
@@ -25,6 +32,7 @@ class Collector {
   };
   struct Written {
     std::uint64_t bytes = 0;
+    std::uint64_t used_bytes = 0;
     std::optional<Lsn> unreadable;  // The record at which the pack was given up.
   };
 
@@ -36,7 +44,7 @@ class Collector {
   template <class Visit>
   Result<Count> census(std::span<const Extent> stretches, const std::stop_token& stop, Visit visit);
   Result<std::vector<FileUse>> weigh(std::span<const SharedRecordFile> files,
-                                     std::span<const RecordSample> samples, bool is_short);
+                                     std::span<const RecordSample> samples);
   Result<> pack_each(std::span<const Extent> chosen, bool hurried, const std::stop_token& stop);
   Result<> pack(Extent stretch, std::vector<Lsn> ends, const Path& unfinished, const std::stop_token& stop);
   Result<Written> write_pack(const RecordFile& pack, std::span<const Lsn> ends, const Path& unfinished,
@@ -49,9 +57,12 @@ class Collector {
   KeptFiles& files_;
   Bin& bin_;
   const LogOptions options_;
+  const Load load_;
   Duration census_time_;
   KeptPace pace_{2 * options_.largest_segment_bytes};
   RecordSizes sizes_;
+  FileHeat heat_;
+  bool is_short_ = false;  // Of room, in this round.
   std::vector<SharedRecordFile> lost_files_;
   Mutex mutex_;
   std::vector<Spared> spared_ GUARDED_BY(mutex_);

@@ -15,6 +15,19 @@ constexpr std::size_t kCopies = 2;  // Or one bad sector would cost thousands of
 // Roots are small, and have places of their own.
 constexpr std::size_t kCachedRoots = 32768;
 constexpr std::size_t kCachedLeaves = 4093;
+constexpr std::size_t kRowBytes = kMiB;  // No write is longer, so the parity makes up for any one.
+constexpr std::size_t kSampledBytes = 256 * kKiB;
+
+// No CRC: a block of sealed data has the same one whatever it holds.
+std::size_t hash_of(ByteView bytes) { return std::hash<ByteView>()(bytes); }
+
+void xor_into(ByteSpan sum, ByteView bytes) {
+  using Lanes = std::uint64_t __attribute__((vector_size(16)));
+  std::size_t at = 0;
+  for (; at + sizeof(Lanes) <= bytes.size(); at += sizeof(Lanes))
+    store(&sum[at], load<Lanes>(&sum[at]) ^ load<Lanes>(&bytes[at]));
+  for (; at < bytes.size(); ++at) sum[at] = static_cast<char>(sum[at] ^ bytes[at]);
+}
 
 constexpr std::uint64_t index_bytes(std::uint64_t records) {
   return (1 + (records + kBlockEntries - 1) / kBlockEntries) * kCopies * kBlockBytes;
@@ -41,29 +54,60 @@ Result<std::vector<PackEntry>> read_block(const File& pack, std::uint64_t number
 const std::uint64_t PackWriter::kMostRecords = kBlockEntries * kBlockEntries;
 
 PackWriter::PackWriter(File file, std::uint64_t number, std::uint64_t records)
-    : file_(std::move(file)), number_(number), offset_(index_bytes(records)) {
+    : file_(std::move(file)), number_(number), records_start_(index_bytes(records)) {
+  std::ranges::fill(parity_.span(), 0);
   CHECK(records <= kMostRecords);
 }
 
 std::uint64_t PackWriter::bytes_for(std::uint64_t records, std::uint64_t record_bytes) {
-  return records == 0 ? 0 : index_bytes(records) + round_up_to_block(record_bytes);
+  const std::uint64_t blocks = round_up_to_block(record_bytes);
+  return records == 0 ? 0 : index_bytes(records) + blocks + (blocks >= kLeastBytesWithParity ? kRowBytes : 0);
 }
 
 Result<> PackWriter::flush() {
   const ByteSpan blocks = buffer_.span().first(round_up_to_block(buffered_));
   std::ranges::fill(blocks.subspan(std::exchange(buffered_, 0)), 0);
   if (blocks.empty()) return {};
-  written_.emplace_back(offset_, blocks.size(), std::hash<ByteView>()(view_of(blocks)));
-  return file_.write_at(std::exchange(offset_, offset_ + blocks.size()), view_of(blocks));
+  const ByteView bytes = view_of(blocks);
+  if (takes_records_) add_to_parity(bytes);
+  if (!takes_records_ || offset_ - records_start_ < kLeastBytesWithParity)
+    to_check_.emplace_back(offset_, bytes.size(), hash_of(bytes));
+  return file_.write_at(std::exchange(offset_, offset_ + bytes.size()), bytes);
 }
 
-// The pack is about to become the only copy, and a disk may confirm a write that it drops.
+void PackWriter::add_to_parity(ByteView row) {
+  xor_into(parity_.span(), row);
+  // The last block of each stretch, so that a write that was cut short shows too.
+  for (std::size_t at = 0; at < row.size(); at += kSampledBytes) {
+    const std::size_t block = std::min(at + kSampledBytes, row.size()) - kBlockBytes;
+    samples_.emplace_back(offset_ + block, kBlockBytes, hash_of(row.substr(block, kBlockBytes)));
+  }
+}
+
+Result<> PackWriter::put_parity() {
+  takes_records_ = false;
+  if (offset_ - records_start_ < kLeastBytesWithParity) return {};
+  to_check_ = std::move(samples_);
+  return put(view_of(parity_.span()).substr(0, kRowBytes));
+}
+
+// The pack is about to become the only copy, and a disk may confirm a write that it drops. What the samples
+// can miss is a short stretch, for which the parity makes up.
 Result<> PackWriter::read_back() const {
-  for (const auto [offset, size, hash] : written_) {
-    const ByteSpan blocks = buffer_.span().first(size);
-    if (TRY(file_.read_at(offset, blocks)) != size || std::hash<ByteView>()(view_of(blocks)) != hash)
-      return fail(ErrorCode::kIo, "{} does not read back as it was written; check its disk",
-                  file_.path().string());
+  for (std::span<const Written> rest = to_check_; !rest.empty();) {
+    std::vector<iovec> parts;
+    for (std::size_t at = 0; parts.size() < rest.size() && at + rest[parts.size()].size <= kRowBytes;
+         at += parts.back().iov_len)
+      parts.push_back({buffer_.data() + at, rest[parts.size()].size});
+    std::vector<Transfer> transfers;
+    for (const iovec& part : parts) transfers.push_back({&file_, rest[transfers.size()].offset, {&part, 1}});
+    TRY(read_all(transfers));
+    for (const iovec& part : parts) {
+      if (hash_of({static_cast<const char*>(part.iov_base), part.iov_len}) != rest.front().hash)
+        return fail(ErrorCode::kIo, "{} does not read back as it was written; check its disk",
+                    file_.path().string());
+      rest = rest.subspan(1);
+    }
   }
   return {};
 }
@@ -95,9 +139,10 @@ Result<> PackWriter::put_block_twice(std::span<const PackEntry> entries) {
   return put(block);
 }
 
-Result<std::uint64_t> PackWriter::finish() {
+Result<std::uint64_t> PackWriter::finish(std::uint64_t kept_bytes) {
   TRY(flush());
-  const std::uint64_t used = std::exchange(offset_, 0);
+  TRY(put_parity());
+  used_bytes_ = std::exchange(offset_, 0);
   std::vector<std::span<const PackEntry>> leaves;
   std::vector<PackEntry> root;
   for (std::size_t first = 0; first < entries_.size(); first += kBlockEntries) {
@@ -108,7 +153,8 @@ Result<std::uint64_t> PackWriter::finish() {
   for (const auto& leaf : leaves) TRY(put_block_twice(leaf));
   TRY(flush());
   // Freeing space can hold up the disk, so a reused file may stay a little too long.
-  if (TRY(file_.size()) > used + used / 16) TRY(file_.truncate(used));
+  if (TRY(file_.size()) > std::max(kept_bytes, used_bytes_ + used_bytes_ / 16))
+    TRY(file_.truncate(used_bytes_));
   TRY(file_.sync());
   TRY(read_back());
   return file_.size();
@@ -120,6 +166,46 @@ Result<std::vector<PackEntry>> list_pack(const File& pack, std::uint64_t number)
   for (const PackEntry& leaf : leaves)
     std::ranges::copy(TRY(read_block(pack, number, leaf.offset)), std::back_inserter(entries));
   return entries;
+}
+
+Result<Bytes> rebuild_from_parity(const File& pack, std::uint64_t number, std::uint64_t offset,
+                                  std::size_t size, const std::function<bool(ByteView)>& is_right) {
+  const std::vector<PackEntry> entries = TRY(list_pack(pack, number));
+  if (entries.empty() || size > kMostValueRecordBytes) return Bytes();
+  const std::uint64_t start = entries.front().offset;
+  const std::uint64_t end = round_up_to_block(std::uint64_t{entries.back().offset} + entries.back().size);
+  if (offset < start || offset + size > end || end - start < PackWriter::kLeastBytesWithParity ||
+      TRY(pack.size()) < end + kRowBytes)
+    return Bytes();
+  // Block by block, since a record may reach from the end of one row into the next.
+  const std::uint64_t first = offset / kBlockBytes * kBlockBytes;
+  Bytes rebuilt(round_up_to_block(offset + size) - first, '\0');
+  Bytes stored;
+  const AlignedBuffer other(kBlockBytes, AlignedBuffer::Pages::kSmall);
+  const ByteSpan block = other.span().first(kBlockBytes);
+  for (std::uint64_t lost = first; lost < offset + size; lost += kBlockBytes) {
+    const auto add = [&](std::uint64_t place) -> Result<> {
+      TRY(read_past_bad_blocks(pack, place, block));
+      xor_into(ByteSpan(rebuilt).subspan(lost - first, kBlockBytes), view_of(block));
+      return {};
+    };
+    const std::uint64_t column = (lost - start) % kRowBytes;
+    TRY(add(end + column));
+    for (std::uint64_t place = start + column; place < end; place += kRowBytes) {
+      if (place != lost) TRY(add(place));
+    }
+    TRY(read_past_bad_blocks(pack, lost, block));
+    stored += view_of(block);
+  }
+  // A block that is intact may share its column with a damaged one.
+  const std::size_t blocks = stored.size() / kBlockBytes;
+  for (unsigned damaged = 1; damaged < 1U << blocks; ++damaged) {
+    Bytes tried;
+    for (std::size_t index = 0; index < blocks; ++index)
+      tried.append((damaged >> index & 1) != 0 ? rebuilt : stored, index * kBlockBytes, kBlockBytes);
+    if (is_right(ByteView(tried).substr(offset - first, size))) return tried.substr(offset - first, size);
+  }
+  return Bytes();
 }
 
 Result<std::optional<PackEntry>> PackIndexes::first_from(const File& pack, std::uint64_t number,

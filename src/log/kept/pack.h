@@ -1,8 +1,9 @@
 // A pack holds the survivors of neighbouring kept files, in order. Internal to the log.
 //
-//   pack  = root, root again, each leaf twice, records
+//   pack  = root, root again, each leaf twice, records, and if those are many a parity
 //   root  = a block with an entry for each leaf, which names the leaf's last record
 //   leaf  = a block with an entry for each of its records
+//   parity = from the next block on, the XOR of the records' rows, which are 1 MiB each
 //
 // The records are unchanged, so their own checksums vouch for them, and a wrong index can only lose one.
 #pragma once
@@ -38,8 +39,13 @@ class PackWriter {
 
   // In the order of their ends.
   [[nodiscard]] Result<> add(Lsn end, ByteView record);
-  // Syncs the file, reads it back, and gives its size.
-  [[nodiscard]] Result<std::uint64_t> finish();
+  // Syncs the file, checks what the disk has stored, and gives its size. A longer file is cut to what it
+  // holds, unless that frees little, or it is at most `kept_bytes`.
+  [[nodiscard]] Result<std::uint64_t> finish(std::uint64_t kept_bytes = 0);
+  [[nodiscard]] std::uint64_t used_bytes() const { return used_bytes_; }  // After finish().
+
+  // With fewer bytes of records, a pack has no parity and is read back whole.
+  static constexpr std::uint64_t kLeastBytesWithParity = 8 * kMiB;
 
  private:
   struct Written {
@@ -51,19 +57,32 @@ class PackWriter {
   Result<> read_back() const;
   Result<> put(ByteView bytes);
   Result<> flush();
+  void add_to_parity(ByteView row);
+  Result<> put_parity();
   Result<> put_block_twice(std::span<const PackEntry> entries);
 
   const File file_;
   const std::uint64_t number_;
   const AlignedBuffer buffer_{kMiB, AlignedBuffer::Pages::kSmall};
-  std::uint64_t offset_;  // Of the buffer.
+  const AlignedBuffer parity_{kMiB, AlignedBuffer::Pages::kSmall};
+  const std::uint64_t records_start_;
+  bool takes_records_ = true;
+  std::uint64_t used_bytes_ = 0;
+  std::uint64_t offset_ = records_start_;  // Of the buffer.
   std::size_t buffered_ = 0;
   std::vector<PackEntry> entries_;
-  std::vector<Written> written_;
+  std::vector<Written> to_check_;
+  std::vector<Written> samples_;  // Of the records. With a parity, only these are checked.
 };
 
 // In order, as far as its index can be read.
 [[nodiscard]] Result<std::vector<PackEntry>> list_pack(const File& pack, std::uint64_t number);
+
+// Rebuilds these bytes among the records from the parity and the other rows. Nothing says which blocks are
+// damaged, so it tries until `is_right`. Empty if the pack has no parity, or that does not suffice.
+[[nodiscard]] Result<Bytes> rebuild_from_parity(const File& pack, std::uint64_t number, std::uint64_t offset,
+                                                std::size_t size,
+                                                const std::function<bool(ByteView)>& is_right);
 
 // Finds records in packs, and remembers up to 32 MB of their indexes. Thread-safe.
 class PackIndexes {

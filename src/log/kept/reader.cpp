@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <shared_mutex>
 
+#include "base/logging.h"
 #include "runtime/bad_sectors.h"
 #include "runtime/task.h"
 
@@ -61,12 +62,13 @@ class PieceBuffer {
 
 }  // namespace
 
-// In a segment only a record's end is known, so this takes all the bytes that it can have. Those may reach
+// In a segment only a record's end is known, so this takes all the bytes that it may have. Those may reach
 // into earlier files. If the record itself reaches into a pack, that pack has all of it. But its index may
 // also list a record of an abandoned history with the same end, so the other pieces still count.
-Result<> KeptReader::locate(std::size_t record, Lsn end, Urgency urgency, std::vector<Piece>& pieces) {
+Result<> KeptReader::locate(std::size_t record, Lsn end, std::size_t most_bytes, Urgency urgency,
+                            std::vector<Piece>& pieces) {
   const auto first = std::ssize(pieces);
-  const Lsn earliest(end.bytes_since(Lsn(kMostValueRecordBytes)));
+  const Lsn earliest(end.bytes_since(Lsn(most_bytes)));
   for (Lsn until = end; until > earliest;) {
     const SharedRecordFile file = files_.ending_at(until);
     if (!file) break;
@@ -75,7 +77,7 @@ Result<> KeptReader::locate(std::size_t record, Lsn end, Urgency urgency, std::v
     if (!opened) return fail(opened.error());
     if (file->is_pack()) {
       if (const std::optional<PackEntry> entry = TRY(indexes_.find(**opened, file->pack, end))) {
-        pieces.push_back({record, *opened, entry->offset, entry->size, true});
+        pieces.push_back({record, *opened, entry->offset, entry->size, file->pack});
       }
       break;
     }
@@ -87,21 +89,23 @@ Result<> KeptReader::locate(std::size_t record, Lsn end, Urgency urgency, std::v
 }
 
 Result<std::vector<std::size_t>> KeptReader::try_to_read(std::span<const std::size_t> wanted,
-                                                         std::span<const Lsn> ends, const History& history,
-                                                         Urgency urgency, const KeptLog::Found& found) {
+                                                         std::span<const Lsn> ends, std::size_t most_bytes,
+                                                         const History& history, Urgency urgency,
+                                                         const KeptLog::Found& found) {
   std::vector<Piece> pieces;
-  for (const std::size_t index : wanted) TRY(locate(index, ends[index], urgency, pieces));
+  for (const std::size_t index : wanted) TRY(locate(index, ends[index], most_bytes, urgency, pieces));
   PieceBuffer buffer;
   TRY(buffer.read(pieces));
   std::vector<std::size_t> missing;
   Bytes joined;
   std::size_t next = 0;
+  std::size_t largest = 0;
   for (const std::size_t index : wanted) {
     ByteView bytes;
     std::optional<Record> record;
     for (; next < pieces.size() && pieces[next].record == index; ++next) {
       const ByteView piece(buffer.piece(next), pieces[next].size);
-      if (pieces[next].is_packed) {
+      if (pieces[next].pack != 0) {
         record = record_ending_at(piece, ends[index], history);
         continue;
       }
@@ -110,12 +114,33 @@ Result<std::vector<std::size_t>> KeptReader::try_to_read(std::span<const std::si
     }
     if (!record) record = record_ending_at(bytes, ends[index], history);
     if (record) {
+      largest = std::max(largest, record->end.bytes_since(record->start));
       found(index, *record);
     } else {
       missing.push_back(index);
     }
   }
+  if (largest != 0) usual_size_.note(wanted.size() - missing.size(), largest);
   return missing;
+}
+
+Result<std::optional<Record>> KeptReader::rebuild(Lsn end, const History& history, Urgency urgency,
+                                                  Bytes& bytes) {
+  std::vector<Piece> pieces;
+  TRY(locate(0, end, kMostValueRecordBytes, urgency, pieces));
+  const auto packed = std::ranges::find_if(pieces, [](const Piece& piece) { return piece.pack != 0; });
+  if (packed == pieces.end()) return std::nullopt;
+  bytes =
+      TRY(rebuild_from_parity(*packed->file, packed->pack, packed->offset, packed->size, [&](ByteView tried) {
+        return record_ending_at(tried, end, history).has_value();
+      }));
+  const std::optional<Record> record = record_ending_at(bytes, end, history);
+  if (record && reported_pack_.exchange(packed->pack) != packed->pack) {
+    report_warning("log.value_rebuilt",
+                   "{} is damaged, and a large value was rebuilt from its parity; check its disk",
+                   packed->file->path().string());
+  }
+  return record;
 }
 
 void KeptReader::set_recent_log(KeptLog::CopyRecent copy) {
@@ -146,11 +171,24 @@ Result<> KeptReader::read(std::span<const Lsn> ends, const History& history, Urg
   for (std::size_t first = 0; first < order.size(); first += kBatchRecords) {
     if (first > 0) yield_task();  // Or a commit that wakes on this processor would wait for milliseconds.
     const auto batch = std::span(order).subspan(first, std::min(kBatchRecords, order.size() - first));
-    const std::vector<std::size_t> missing = TRY(try_to_read(batch, ends, history, urgency, found));
+    const std::size_t guess = usual_size_.get();
+    std::vector<std::size_t> missing = TRY(try_to_read(batch, ends, guess, history, urgency, found));
+    if (!missing.empty() && guess < kMostValueRecordBytes)
+      missing = TRY(try_to_read(missing, ends, kMostValueRecordBytes, history, urgency, found));
     if (missing.empty()) continue;
     // Their file may have been renamed or reused under the read.
-    const auto still = files_.hold_still();
-    TRY(try_to_read(missing, ends, history, urgency, found));
+    const auto read_in_peace = [&](std::span<const std::size_t> wanted) {
+      const auto still = files_.hold_still();
+      return try_to_read(wanted, ends, kMostValueRecordBytes, history, urgency, found);
+    };
+    missing = TRY(read_in_peace(missing));
+    // Rebuilding takes too long to hold all files still, so one may move under that too.
+    std::vector<std::size_t> lost;
+    for (Bytes bytes; const std::size_t index : missing) {
+      const std::optional<Record> record = TRY(rebuild(ends[index], history, urgency, bytes));
+      record ? found(index, *record) : lost.push_back(index);
+    }
+    if (!lost.empty()) TRY(read_in_peace(lost));
   }
   return {};
 }
