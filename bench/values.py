@@ -38,13 +38,9 @@ class Values(rig.OneDisk):
             self.loads[-1].stop()
         return self.start_load(0, rate, *flags)
 
-    def execute(self, statement: str) -> None:
-        if sql(self.primary, statement) is None:
-            raise RuntimeError(f"{statement} failed")
-
     def add_partition(self, number: int, slots: int) -> None:
         bounds = f"FROM ({number * slots}) TO ({(number + 1) * slots})"
-        self.execute(f"CREATE TABLE receipts_{number} PARTITION OF receipts FOR VALUES {bounds}")
+        sql(self.primary, f"CREATE TABLE receipts_{number} PARTITION OF receipts FOR VALUES {bounds}")
 
     def rotate_partitions(self, load: Load, slots: int, done: threading.Event) -> None:
         filled = 0
@@ -53,16 +49,17 @@ class Values(rig.OneDisk):
                 self.add_partition(filled + PARTITIONS_AHEAD, slots)
                 filled += 1
                 if filled > KEPT_PARTITIONS:
-                    self.execute(f"DROP TABLE receipts_{filled - KEPT_PARTITIONS - 1}")
+                    sql(self.primary, f"DROP TABLE receipts_{filled - KEPT_PARTITIONS - 1}")
 
     def drop_by_partition(self, receipts: int) -> None:
         self.screen.step("Adding receipts, and dropping the oldest")
         if self.loads:
             self.loads[-1].stop()
         slots = receipts // KEPT_PARTITIONS
-        self.execute("DROP TABLE receipts")
-        self.execute(
-            "CREATE TABLE receipts (slot bigint PRIMARY KEY, body bytea NOT NULL) PARTITION BY RANGE (slot)"
+        sql(self.primary, "DROP TABLE receipts")
+        sql(
+            self.primary,
+            "CREATE TABLE receipts (slot bigint PRIMARY KEY, body bytea NOT NULL) PARTITION BY RANGE (slot)",
         )
         for number in range(PARTITIONS_AHEAD):
             self.add_partition(number, slots)
