@@ -165,6 +165,7 @@ class FullSize(OneDisk):
             "--max-rate=300MB/s",
             f"--dir={self.shard.dir}",
         ]
+        self.start_trace("backup")
         with subprocess.Popen(
             command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
         ) as backup:

@@ -77,6 +77,6 @@ segments from before the start, no cut at a restart, and the older file winning.
 
 ## Not done
 
-- A pack is not read back before the old files go. A write that the disk acknowledged and lost shows at the next read, as for pages.
 - On a disk with no free byte, only files without any needed record are freed. Packing a file from its end, and cutting it as it goes, would need less room.
-- Files are chosen by emptiness alone. Where a few values are replaced far more often than the rest, taking age into account may move less. No such load was measured.
+
+[A later entry](cheaper-collecting.md) changes the budget, the choice of files and the reads.
