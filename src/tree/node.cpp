@@ -349,7 +349,11 @@ void NodeEditor::keep(std::span<const std::uint16_t> entries) {
   put(slot_offset(kFenceSlots), bytes_of(slots).substr(0, entries.size() * sizeof(Slot)));
 }
 
-void NodeEditor::wipe_gap() { wipe(slot_offset(kFenceSlots + count()), lowest_cell()); }
+void NodeEditor::wipe_gap() {
+  const std::size_t start = slot_offset(kFenceSlots + count());
+  if (load<std::uint32_t>(body() + start) != 0)
+    wipe(start, lowest_cell());  // They are next to the last slot.
+}
 
 std::size_t NodeEditor::place(std::size_t size, std::size_t replaced) {
   lowest_cell_ = 0;

@@ -6,6 +6,8 @@
 namespace tideline {
 namespace {
 
+constexpr std::size_t kBusyBytes = kPageBytes / 8;
+
 struct InsertedRuns {
   Bytes bytes;
 };
@@ -83,8 +85,13 @@ bool stub_spares_read(PageCache& cache, PageNumber leaf, ByteView key, bool whol
 void prepare_for_stub(PageCache& cache, Change& change, const WriteLatch& leaf) {
   Stubs& stubs = cache.stubs();
   stubs.want(leaf.id());
-  // A leaf that is used again and again stays in its frame anyway.
-  if (leaf.frame().heat.load(std::memory_order_relaxed) != 0 || !stubs.expects(leaf.id())) return;
+  if (!stubs.expects(leaf.id())) return;
+  // An insertion is no reason to keep the frame, since the next will not need it. Reads still are, and so are
+  // many insertions in a row, or a busy account would often wait for the disk while it is locked.
+  Frame& frame = leaf.frame();
+  if (frame.dirty() && frame.changed.bytes() > kBusyBytes) return;
+  frame.referenced.store(false, std::memory_order_relaxed);
+  if (frame.heat.load(std::memory_order_relaxed) != 0) return;
   NodeEditor node(change, leaf);
   if (!wastes_stub(node) || !stubs.take_turn_to_rewrite()) return node.wipe_gap();
   EntryOrder order;

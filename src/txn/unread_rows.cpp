@@ -37,4 +37,11 @@ Result<bool> insert_unread(TransactionState& state, TreeId tree, ByteView key, c
   return true;
 }
 
+Result<bool> is_newest_unread(const Tree& tree, Row& row) {
+  UnreadLeaf leaf(tree);
+  Bytes stored;
+  return TRY(leaf.find(row.key, row.leaf)) && leaf.look_up(row.key, stored) == UnreadLeaf::Answer::kFound &&
+         header_of(stored) == row.header;
+}
+
 }  // namespace tideline::txn

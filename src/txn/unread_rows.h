@@ -1,6 +1,7 @@
 // Inserting a row whose leaf is not in memory, without reading that.
 #pragma once
 
+#include "tree/tree.h"
 #include "txn/state.h"
 
 namespace tideline::txn {
@@ -11,5 +12,8 @@ namespace tideline::txn {
 [[nodiscard]] Result<bool> insert_unread(TransactionState& state, TreeId tree, ByteView key,
                                          const NewVersion& version, PageNumber& hint,
                                          std::optional<ByteView> companion = {});
+
+// Whether the leaf's stub shows that this is still the row's newest version.
+[[nodiscard]] Result<bool> is_newest_unread(const Tree& tree, Row& row);
 
 }  // namespace tideline::txn

@@ -328,6 +328,7 @@ Result<> RowWriter::wait_apart(ByteView key, const RowHolder& holder) {
 }
 
 Result<Outcome> RowWriter::share_keys(Row& row, const NewVersion& version, Holder if_held) {
+  if (row.header.writer == reader_.own.id && TRY(is_newest_unread(tree_, row))) return Outcome::kDone;
   while (true) {
     Newest newest = TRY(latch_newest(row.key, row.leaf, Locks::kAwait, Holder::kReport));
     const RowHeader header = newest.header;

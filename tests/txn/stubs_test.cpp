@@ -109,7 +109,10 @@ TEST_F(Unread, TheNewRowIsLockedAndHiddenUntilItsCommitAndGoneAfterARollback) {
     EXPECT_EQ(old.get(table, key), std::nullopt);
     Client writer(node);
     ASSERT_TRUE(must(writer.insert(table, key, "mine")));
-    EXPECT_EQ(writer.get(table, key), "mine");
+    Row row;
+    ASSERT_TRUE(must(writer.txn.get(writer.statement(), table, key, row)));
+    EXPECT_EQ(row.value, "mine");
+    EXPECT_EQ(must(writer.txn.lock(writer.statement(), table, row, RowLock::kKeyShare)), Outcome::kDone);
     EXPECT_EQ(Client(node).get(table, key), std::nullopt);
     EXPECT_FALSE(in_frame(key));
 
@@ -152,6 +155,16 @@ TEST_F(Unread, NeitherABatchOfScatteredKeysNorReadingAheadReadsTheirLeaves) {
   for (const Bytes& key : keys) EXPECT_FALSE(in_frame(key));
   client.commit();
   EXPECT_EQ(client.all(table).size(), kRows + keys.size());
+}
+
+TEST_F(Unread, AnInsertionAloneDoesNotKeepALeafInItsFrame) {
+  const Bytes key = next_unread_key();
+  const PagePin pin = must(node.storage.cache->pin(page_id(leaf_of(key))));
+  Client client(node);
+  ASSERT_TRUE(must(client.insert(table, key, "new")));
+  EXPECT_TRUE(pin.frame().cold());
+  EXPECT_EQ(client.get(table, key), "new");
+  EXPECT_FALSE(pin.frame().cold());
 }
 
 TEST_F(Unread, AStubThatIsOutOfDateIsNotUsed) {
