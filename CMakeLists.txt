@@ -11,7 +11,7 @@ include(cmake/toolchain.cmake)
 include(cmake/module.cmake)
 
 # A folder uses only those before it.
-set(TIDELINE_MODULES base runtime log pages tree txn redo sql changes pgwire replication repo repair shard node cli)
+set(TIDELINE_MODULES base runtime log pages tree txn redo sql changes pgwire gateway replication repo repair shard node cli)
 foreach(module IN LISTS TIDELINE_MODULES)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${module}/CMakeLists.txt)
     add_subdirectory(src/${module})

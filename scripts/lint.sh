@@ -15,7 +15,7 @@ on_files() {
 check() {
   case $1 in
     format) on_files '*.h' '*.cpp' -- clang-format-19 --dry-run -Werror ;;
-    layers) /usr/bin/python3 scripts/check_layers.py ;;
+    layers) /usr/bin/python3 scripts/check_layers.py && /usr/bin/python3 scripts/check_moving.py ;;
     types) /usr/bin/python3 scripts/check_types.py src tests bench ;;
     shell) on_files '*.sh' .ci/run 'packaging/post*' 'packaging/pre*' -- shellcheck ;;
     ruff) ruff check . ;;

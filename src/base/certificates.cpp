@@ -127,13 +127,14 @@ Result<Identity> make_authority(const std::string& name) {
 }
 
 Result<Identity> issue_certificate(const Identity& authority, const std::string& name,
-                                   const std::vector<std::string>& hosts) {
+                                   const std::vector<std::string>& hosts, CertificateUse use) {
   const auto [issuer, issuer_key] = TRY(open_authority(authority));
   const Draft draft;
   TRY(draft.describe(name));
   TRY(draft.extend(issuer.get(), NID_basic_constraints, "critical,CA:FALSE"));
   TRY(draft.extend(issuer.get(), NID_key_usage, "critical,digitalSignature"));
-  TRY(draft.extend(issuer.get(), NID_ext_key_usage, "serverAuth,clientAuth"));
+  TRY(draft.extend(issuer.get(), NID_ext_key_usage,
+                   use == CertificateUse::kServerOnly ? "serverAuth" : "serverAuth,clientAuth"));
   TRY(draft.extend(issuer.get(), NID_authority_key_identifier, "keyid"));
   const std::string names = TRY(alternative_names(hosts));
   TRY(draft.extend(issuer.get(), NID_subject_alt_name, names));

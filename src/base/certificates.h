@@ -17,9 +17,12 @@ struct Identity {
 
 [[nodiscard]] Result<Identity> make_authority(const std::string& name);
 
-// Good for a server and for a client. Each of `hosts` is a host name or an IP address.
+// etcd lets in whoever has a certificate for clients.
+enum class CertificateUse : bool { kServerAndClient, kServerOnly };
+// Each of `hosts` is a host name or an IP address.
 [[nodiscard]] Result<Identity> issue_certificate(const Identity& authority, const std::string& name,
-                                                 const std::vector<std::string>& hosts);
+                                                 const std::vector<std::string>& hosts,
+                                                 CertificateUse use = CertificateUse::kServerAndClient);
 
 // The same certificate with new dates, for the same key. `authority` must have issued it, and may be itself.
 [[nodiscard]] Result<std::string> renew_certificate(const Identity& authority,

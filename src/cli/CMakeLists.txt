@@ -1,4 +1,4 @@
-tideline_module(cli USES node PACKAGES libpq tomlplusplus)
+tideline_module(cli USES node gateway PACKAGES libpq tomlplusplus)
 target_compile_definitions(tideline_cli PRIVATE TIDELINE_VERSION="${PROJECT_VERSION}")
 
 add_executable(tideline main.cpp)

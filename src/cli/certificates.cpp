@@ -1,4 +1,4 @@
-// `tideline certificates renew`.
+// `tideline certificates ...`.
 #include <fmt/format.h>
 
 #include "cli/commands.h"
@@ -7,7 +7,14 @@
 namespace tideline::cli {
 namespace {
 
-Result<> renew(const ShardChoice& choice) {
+struct GatewayPlan {
+  ShardChoice shard;
+  std::string name;
+  std::vector<std::string> hosts;
+  std::string listen = "127.0.0.1:6432";
+};
+
+Result<ShardKit> kit_with_authority(const ShardChoice& choice) {
   const ShardKit kit(choice.file().parent_path());
   if (!kit.has_authority()) {
     return fail(
@@ -15,6 +22,27 @@ Result<> renew(const ShardChoice& choice) {
         "{} has no authority's key beside it; use --config with the shard.toml that `init` left with you",
         choice.file().string());
   }
+  return kit;
+}
+
+Result<> certify_gateway(const GatewayPlan& plan) {
+  const Address listen = TRY(Address::parse(plan.listen));
+  if (listen.port == 0 || listen.port > UINT16_MAX - 2)
+    return fail(ErrorCode::kInvalid, "--listen needs the first of three ports");
+  const std::vector<std::string> hosts =
+      plan.hosts.empty() ? std::vector<std::string>{"localhost", "127.0.0.1", "::1"} : plan.hosts;
+  const Path folder = TRY(TRY(kit_with_authority(plan.shard)).write_gateway(plan.name, hosts, listen));
+  fmt::print(
+      "Wrote {}. It holds no password, and no right of a node or an operator.\n\n"
+      "1. Copy it to /etc/tideline/gateway on the gateway's machine, for the user tideline.\n"
+      "2. There, run: systemctl enable --now tideline-gateway\n"
+      "3. Point the application at host={} port={}\n",
+      folder.string(), hosts.front(), listen.port);
+  return {};
+}
+
+Result<> renew(const ShardChoice& choice) {
+  const ShardKit kit = TRY(kit_with_authority(choice));
   const Names nodes = TRY(kit.renew_certificates());
   fmt::print(
       "Renewed the authority and the certificates of {} for ten years. Old and new ones accept each "
@@ -32,7 +60,18 @@ Result<> renew(const ShardChoice& choice) {
 
 void add_certificate_commands(Command program) {
   auto& shard = program.flags<ShardChoice>();
-  program.add("certificates", "Look after the certificates that `init` made")
+  auto& plan = program.flags<GatewayPlan>();
+  Command certificates = program.add("certificates", "Look after the certificates that `init` made");
+  certificates
+      .add("gateway", "Write a gateway's certificate and settings into the folder that `init` wrote",
+           {"tideline certificates gateway app1 --config ledger-01/shard.toml"})
+      .option("NAME", plan.name, "Any name for it")
+      .option("--config FILE", plan.shard.config, "That folder's shard.toml")
+      .option("--host HOST", plan.hosts,
+              "A name or address that clients know it by; by default those of loopback")
+      .option("--listen HOST:PORT", plan.listen, "The first of its three ports; by default 127.0.0.1:6432")
+      .run([&plan] { return certify_gateway(plan); });
+  certificates
       .add("renew", "Renew them all in the folder that `init` wrote, for copying to the nodes",
            {"tideline certificates renew --config ledger-01/shard.toml"})
       .option("--config FILE", shard.config, "That folder's shard.toml")

@@ -29,6 +29,7 @@ struct UpFlags {
   std::string from_repo;
   TargetFlags target;
   DemandFlags demand;
+  bool gateway = false;
   bool json = false;
 
   [[nodiscard]] std::uint64_t node_count() const {
@@ -187,6 +188,7 @@ Result<> up(const UpFlags& flags) {
   TRY(shard.exists() ? reconfigure(shard, flags) : create(shard, flags));
   const ShardLink link = TRY(ShardLink::open(ShardChoice{.dir = flags.dir}));
   const std::vector<std::string> names = TRY(start_all(shard, link));
+  if (flags.gateway || shard.has_gateway()) TRY(shard.start_gateway());
   lock = File();
 
   const Json report = status_report(link, TRY(link.await_serving(names)));
@@ -194,7 +196,7 @@ Result<> up(const UpFlags& flags) {
     print_json(report);
   } else {
     fmt::print("{}\nConnect with:\n  psql {}\n", draw_status(report),
-               shell_quoted(report.at("conninfo").get<std::string>()));
+               shell_quoted(report.value("gateway_conninfo", report.at("conninfo").get<std::string>())));
   }
   return {};
 }
@@ -202,7 +204,11 @@ Result<> up(const UpFlags& flags) {
 Result<> start(const std::string& dir, const std::string& name, const Settings& settings) {
   const LocalShard shard = TRY(existing_shard(dir));
   const File lock = TRY(shard.lock());
-  TRY(name == shard.etcd().name() ? shard.start_etcd() : shard.start_node(name, settings));
+  if (name == shard.gateway().name() && !shard.check_node(name)) {
+    TRY(shard.start_gateway(settings));
+  } else {
+    TRY(name == shard.etcd().name() ? shard.start_etcd() : shard.start_node(name, settings));
+  }
   if (name == shard.etcd().name()) {
     const ShardLink link = TRY(ShardLink::open(ShardChoice{.dir = dir}));
     if (const auto answer = await_etcd(shard, link); !answer) return fail(answer.error());
@@ -216,7 +222,7 @@ Result<> start(const std::string& dir, const std::string& name, const Settings& 
 Result<> stop(const std::string& dir, const std::string& name) {
   const LocalShard shard = TRY(existing_shard(dir));
   const File lock = TRY(shard.lock());
-  if (name != shard.etcd().name()) TRY(shard.check_node(name));
+  if (name != shard.etcd().name() && name != shard.gateway().name()) TRY(shard.check_node(name));
   shard.process(name).ask_to_end(SIGTERM);
   TRY(shard.process(name).await_exit(now() + kStopPatience));
   fmt::print("{} is stopped.\n", name);
@@ -228,6 +234,8 @@ Result<> down(const std::string& dir) {
   if (!path_exists(shard.dir() / LocalShard::kLockFile)) return fail(existing_shard(dir).error());
   const File lock = TRY(shard.lock());
   const Instant patience = now() + kStopPatience;
+  shard.gateway().ask_to_end(SIGINT);
+  TRY(shard.gateway().await_exit(patience));
   for (const std::string& name : shard.node_names()) shard.process(name).ask_to_end(SIGINT);
   for (const std::string& name : shard.node_names()) TRY(shard.process(name).await_exit(patience));
   shard.etcd().ask_to_end(SIGTERM);
@@ -248,6 +256,7 @@ void add_up(Command cluster) {
       .option("--port P", flags.port, "Use loopback ports P to P+99; 6400 by default")
       .option("--repo URL", flags.repo, "Where to archive; D/repo by default")
       .option("--set KEY=VALUE", flags.settings, "A lasting setting; NODE.KEY=VALUE is for one node")
+      .flag("--gateway", flags.gateway, "Also run a gateway, on port P+90, with its read port on P+91")
       .option("--from-repo URL", flags.from_repo, "Make the new shard by restoring from this repository");
   add_target_options(command, flags.target);
   add_option_for_lost_twin(command, flags.target);
@@ -273,11 +282,11 @@ void add_cluster_commands(Command program) {
   };
   add_up(cluster);
   add("start", "Start one node, which then rewinds, clones or recovers by itself", " n1")
-      .option("NODE", flags.node, "A node, or etcd")
+      .option("NODE", flags.node, "A node, etcd or gateway")
       .option("--set KEY=VALUE", flags.settings, "A setting for this run of the node")
       .run([&flags] { return start(flags.dir, flags.node, flags.settings); });
   add("stop", "Stop one node. A primary first hands over", " n1")
-      .option("NODE", flags.node, "A node, or etcd")
+      .option("NODE", flags.node, "A node, etcd or gateway")
       .run([&flags] { return stop(flags.dir, flags.node); });
   add("down", "Stop everything, and keep the data", "").run([&flags] { return down(flags.dir); });
 }

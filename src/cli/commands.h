@@ -6,6 +6,7 @@
 namespace tideline::cli {
 
 void add_serve_command(Command program);
+void add_gateway_command(Command program);
 void add_init_command(Command program);
 void add_cluster_commands(Command program);
 void add_status_command(Command program);

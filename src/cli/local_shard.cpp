@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cli/command.h"
+#include "cli/gateway_file.h"
 #include "cli/output.h"
 #include "cli/own_etcd.h"
 #include "cli/provision.h"
@@ -13,8 +14,10 @@
 namespace tideline::cli {
 namespace {
 
-// Offsets from the first port: 30 client ports, 30 peer ports, 30 admin ports, and etcd's two last.
+// Offsets from the first port: 30 client ports, 30 peer ports, 30 admin ports, a gateway's three, and
+// etcd's two last.
 constexpr std::uint16_t kSlots = 30;
+constexpr std::uint16_t kGatewayOffset = 90;
 constexpr std::uint16_t kEtcdPeerOffset = 99;
 
 Address loopback(std::uint64_t port) { return {"127.0.0.1", static_cast<std::uint16_t>(port)}; }
@@ -119,7 +122,7 @@ Result<> LocalShard::change_settings(const Settings& settings) const {
 
 Result<> LocalShard::add_node(const std::string& name, const Settings& settings) const {
   TRY(check_name("the node name", name));
-  if (name == "etcd" || name == "repo" || name == "shard" || path_exists(dir_ / name)) {
+  if (name == "etcd" || name == "gateway" || name == "repo" || name == "shard" || path_exists(dir_ / name)) {
     return fail(ErrorCode::kExists, "the name {} is taken in {}; choose another", name, dir_.string());
   }
   std::set<std::uint64_t> taken;
@@ -185,6 +188,31 @@ Result<> LocalShard::start_etcd() const {
   auto started = etcd().start(TRY(etcd_command(config, "etcd", dir_ / "etcd")), "ETCD_");
   if (started || started.error().code != ErrorCode::kNotFound) return started;
   return fail(ErrorCode::kNotFound, "etcd is not on PATH; install it with: apt-get install etcd-server");
+}
+
+Path LocalShard::gateway_file() const { return dir_ / kGatewayFile; }
+
+Result<> LocalShard::start_gateway(const Settings& settings) const {
+  if (gateway().pid()) return {};
+  if (!has_gateway()) {
+    if (TRY(Config::load(dir_ / kShardFile)).uses_tls()) {
+      return fail(ErrorCode::kInvalid,
+                  "this shard has TLS, so write {} yourself, with a gateway's certificate",
+                  gateway_file().string());
+    }
+    std::vector<Address> nodes;
+    for (const std::string& name : node_names()) nodes.push_back(TRY(node_config(name)).client_address);
+    TRY(write_gateway_file(dir_, loopback(TRY(first_port()) + kGatewayOffset), nodes, false));
+  }
+  const Address address = TRY(GatewayFile::load(gateway_file(), settings)).options.listen;
+  TRY(check_port_free(address));
+  std::vector<std::string> command = {own_program(), "gateway", "--config", gateway_file()};
+  for (const std::string& setting : settings) command.insert(command.end(), {"--set", setting});
+  TRY(gateway().start(command));
+  for (const Instant deadline = now() + 60s; !Stream::connect(address, now() + 1s); sleep_for(5ms)) {
+    if (!gateway().pid() || now() > deadline) return fail(gateway().obituary());
+  }
+  return {};
 }
 
 Result<> LocalShard::start_node(const std::string& name, const Settings& settings) const {

@@ -3,6 +3,7 @@
 //   shard.toml, secrets/       what all nodes share
 //   n1.toml, n1/, n1.log, n1.pid   one node's settings, data, messages and process
 //   etcd/, etcd.log, etcd.pid
+//   gateway.toml, gateway.log, gateway.pid   after `cluster up --gateway`
 #pragma once
 
 #include <string>
@@ -47,6 +48,11 @@ class LocalShard {
   [[nodiscard]] DetachedProcess process(const std::string& name) const { return {dir_, name}; }
   [[nodiscard]] DetachedProcess etcd() const { return process("etcd"); }
   [[nodiscard]] Result<> start_etcd() const;
+  [[nodiscard]] DetachedProcess gateway() const { return process("gateway"); }
+  [[nodiscard]] Path gateway_file() const;
+  [[nodiscard]] bool has_gateway() const { return path_exists(gateway_file()); }
+  // Writes its file if there is none, and returns once it listens.
+  [[nodiscard]] Result<> start_gateway(const std::vector<std::string>& settings = {}) const;
   // `settings` hold for this run alone.
   [[nodiscard]] Result<> start_node(const std::string& name,
                                     const std::vector<std::string>& settings = {}) const;

@@ -42,6 +42,10 @@ class DetachedProcess {
   Path log_file_;
 };
 
+// For a server, before it starts any thread, so that only its sigwait() sees SIGTERM, SIGINT and SIGHUP.
+[[nodiscard]] sigset_t block_stop_signals();
+void raise_descriptor_limit();
+
 [[nodiscard]] Path own_program();
 // As exec() takes it. It points into `command`.
 [[nodiscard]] std::vector<char*> argv_of(std::vector<std::string>& command);

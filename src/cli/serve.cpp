@@ -1,4 +1,3 @@
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -23,13 +22,6 @@
 
 namespace tideline::cli {
 namespace {
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 Result<> give_etcd_its_identity(const Config& config, const EtcdTls::Texts& texts) {
   const Path copy = etcd_identity_copy(config);
@@ -99,11 +91,7 @@ Result<> keep_owners_unless_hung(const Config& config) {
 }
 
 Result<> serve(const ShardChoice& choice) {
-  // Blocked before any thread starts, so that only sigwait() below sees them.
-  sigset_t awaited;
-  sigemptyset(&awaited);
-  for (const int number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&awaited, number);
-  pthread_sigmask(SIG_BLOCK, &awaited, nullptr);
+  const sigset_t awaited = block_stop_signals();
   Config config = TRY(choice.load());
   TRY(config.check_for_serving());
   if (config.uses_tls()) config.loaded_tls = TRY(TlsContext::load(config.tls));

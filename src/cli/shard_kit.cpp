@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "cli/command.h"
+#include "cli/gateway_file.h"
 #include "cli/own_etcd.h"
 
 namespace tideline::cli {
@@ -16,6 +17,7 @@ constexpr std::uint16_t kAdminOffset = 2;
 constexpr std::uint16_t kEtcdPeerOffset = 4;
 constexpr std::size_t kRepoKeyBytes = 32;
 constexpr std::string_view kNodeFile = "node.toml";
+constexpr std::string_view kGatewaysFolder = "gateways";
 constexpr std::string_view kFoundersFile = "unregistered";
 
 Path secret_path(std::string_view name) { return Path(kSecretsFolder) / name; }
@@ -177,6 +179,27 @@ Result<Member> ShardKit::write_node(const NodePlace& node, const Settings& setti
   return member_of(config);
 }
 
+Result<Path> ShardKit::write_gateway(const std::string& name, const std::vector<std::string>& hosts,
+                                     const Address& listen) const {
+  TRY(check_name("the gateway's name", name));
+  const Path folder = dir_ / kGatewaysFolder / name;
+  if (path_exists(folder / kGatewayFile))
+    return fail(ErrorCode::kExists, "{} exists; choose another name, or remove it", folder.string());
+  std::vector<Address> nodes;
+  for (const std::string& node : TRY(list_directory(node_folder("")))) {
+    if (path_exists(node_folder(node) / kNodeFile))
+      nodes.push_back(TRY(Config::load(node_folder(node) / kNodeFile)).client_address);
+  }
+  const Identity authority = TRY(read_identity(dir_ / secret_path("ca")));
+  const Identity identity = TRY(issue_certificate(authority, std::string(kGatewayNamePrefix) + name, hosts,
+                                                  CertificateUse::kServerOnly));
+  TRY(make_directories(folder / kSecretsFolder));
+  TRY(write_identity(folder / secret_path("tls"), identity));
+  TRY(replace_file(folder / secret_path("ca.crt"), authority.certificate));
+  TRY(write_gateway_file(folder, listen, nodes, true));
+  return folder;
+}
+
 Result<Names> ShardKit::renew_certificates() const {
   const Identity authority = TRY(read_identity(dir_ / secret_path("ca")));
   const std::string renewed_authority = TRY(renew_certificate(authority, authority.certificate));
@@ -192,6 +215,10 @@ Result<Names> ShardKit::renew_certificates() const {
   Names nodes = TRY(list_directory(node_folder("")));
   std::erase_if(nodes, [&](const std::string& name) { return !path_exists(node_folder(name) / kNodeFile); });
   for (const std::string& name : nodes) TRY(renew_in(node_folder(name)));
+  for (const std::string& name : list_directory(dir_ / kGatewaysFolder).value_or(Names{})) {
+    if (path_exists(dir_ / kGatewaysFolder / name / kGatewayFile))
+      TRY(renew_in(dir_ / kGatewaysFolder / name));
+  }
   TRY(renew_in(dir_));
   for (const auto& [path, text] : files) TRY(replace_file(path, text));
   return nodes;

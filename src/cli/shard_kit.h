@@ -2,6 +2,7 @@
 //
 //   shard.toml, secrets/   settings and credentials for commands, with the authority's key
 //   nodes/n1/              what goes into /etc/tideline on n1: node.toml, shard.toml and secrets/
+//   gateways/app1/         what goes into /etc/tideline/gateway on app1: gateway.toml and secrets/
 #pragma once
 
 #include <string>
@@ -35,7 +36,10 @@ class ShardKit {
   // Writes the node's folder, with a new certificate. It starts from the settings of `predecessor`, if any.
   [[nodiscard]] Result<Member> write_node(const NodePlace& node, const Settings& settings,
                                           const std::string& predecessor = "") const;
-  // Those of the authority, the operator and each node, whose names it gives. No key changes.
+  // Writes a gateway's folder, and gives its path. Its clients know it by `hosts`.
+  [[nodiscard]] Result<Path> write_gateway(const std::string& name, const std::vector<std::string>& hosts,
+                                           const Address& listen) const;
+  // Those of the authority, the operator, each gateway, and each node, whose names it gives. No key changes.
   [[nodiscard]] Result<Names> renew_certificates() const;
 
   // The nodes that the shard starts with. kNotFound once forget_founders() has said that etcd has them.

@@ -6,6 +6,7 @@
 #include "base/error_cause.h"
 #include "cli/commands.h"
 #include "cli/fleet.h"
+#include "cli/gateway_file.h"
 #include "cli/old_copy.h"
 #include "cli/output.h"
 #include "cli/slow_commits.h"
@@ -279,6 +280,19 @@ Result<> status(const Flags& flags) {
   return {};
 }
 
+void add_gateway(Json& report, const Config& config, const LocalShard& shard) {
+  const Result<GatewayFile> file = GatewayFile::load(shard.gateway_file());
+  if (!file) return;
+  const auto conninfo_for = [&](const Address& address) {
+    const NodeView place{.member = {.client = address}};
+    return conninfo(config, {&place, 1});
+  };
+  report["gateway_conninfo"] = conninfo_for(file->options.listen);
+  if (file->options.read_listen) report["gateway_read_conninfo"] = conninfo_for(*file->options.read_listen);
+  const std::optional<pid_t> pid = shard.gateway().pid();
+  report["gateway_pid"] = pid ? Json(*pid) : Json();
+}
+
 }  // namespace
 
 std::string conninfo(const Config& config, std::span<const NodeView> nodes) {
@@ -299,6 +313,7 @@ std::string conninfo(const Config& config, std::span<const NodeView> nodes) {
 Json status_report(const ShardLink& link, const Survey& survey) {
   Json report = shard_report(link, survey);
   add_repository(report, link.config(), survey.primary());
+  if (link.local() && link.local()->has_gateway()) add_gateway(report, link.config(), *link.local());
   return report;
 }
 

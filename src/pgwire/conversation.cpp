@@ -58,10 +58,20 @@ Conversation::~Conversation() {
   session_.reset();
 }
 
-void Conversation::run(sql::Engine& engine, const sql::Login& login) {
+void Conversation::run(sql::Engine& engine, const sql::Login& login, sql::Ticket* ticket,
+                       const Resumption* resumption) {
+  ticket_ = ticket;
+  if (ticket != nullptr)
+    resumable_ = std::make_unique<Resumable>(link_, *ticket, [this] { return flush_even_if_empty(); });
   auto connected = engine.connect(login, *this);
   if (!connected) {
     connected.error().severity = "FATAL";
+    if (resumption == nullptr && ticket != nullptr) ticket->revoke();
+    if (resumption != nullptr && !connected.error().sqlstate.starts_with("57"))
+      connected.error() = cannot_resume(connected.error().message);
+    if (resumption != nullptr && connected.error().sqlstate.starts_with("57"))
+      connected.error().sqlstate = sql::sqlstate::kCannotConnectNow;
+    if (resumption != nullptr) replies_.clear();
     // libpq tries its next host only if this comes before AuthenticationOk, which is still in the buffer.
     if (connected.error().sqlstate == sql::sqlstate::kCannotConnectNow) replies_.clear();
     link_.send_farewell(connected.error());
@@ -69,11 +79,19 @@ void Conversation::run(sql::Engine& engine, const sql::Login& login) {
   }
   session_ = std::move(*connected);
   link_.set_session(session_.get());
-  replies_.cancel_key(session_->id(), link_.cancel_secret());
-  ready();
+  if (resumable_) resumable_->start(*session_, resumption);
+  if (resumption == nullptr) {
+    ended_ = link_.gateway() != nullptr && !welcome(ticket);
+    replies_.cancel_key(session_->id(), link_.cancel_secret());
+    ready();
+  } else if (const Outcome<> resumed = resume(*resumption); !resumed) {
+    is_over_ = true;
+    end(resumed.error());
+  }
   send_owed();
   while (const std::optional<Message> request = next_request()) serve(*request);
   send_owed();
+  if (link_.gateway() != nullptr) end_link();
 }
 
 std::optional<Message> Conversation::next_request() {
@@ -86,6 +104,7 @@ std::optional<Message> Conversation::next_request() {
   const bool may_block = !inbox.has_message() && !(owed_ && inbox.top_up());
   if (may_block) {
     send_owed();
+    if (resumable_ && resumable_->fills_window()) std::ignore = flush_even_if_empty();
     trim_stack();
   }
   if (ended_) return std::nullopt;
@@ -113,6 +132,7 @@ std::optional<Message> Conversation::next_request() {
   } else if (request->type != kTerminate) {
     return *request;
   }
+  if (request && request->type == kTerminate && !ended_) last_request_ = kTerminate;
   return std::nullopt;
 }
 
@@ -120,24 +140,45 @@ void Conversation::serve(const Message& request) {
   const char type = request.type;
   if (std::exchange(last_request_, type) == kSync && type == kSync) repeats_syncs_ = true;
   if (type == kBind && anticipated_ > 0) --anticipated_;
-  if (skipping_to_sync_ && type != kSync) return;
-  // What is left of a COPY that failed.
-  if (type == kCopyData || type == kCopyDone || type == kCopyFail) return;
+  // The last three are what is left of a COPY that failed.
+  if ((skipping_to_sync_ && type != kSync) || type == kCopyData || type == kCopyDone || type == kCopyFail) {
+    if (resumable_) resumable_->end_request(at_rest_, skipping_to_sync_, repeats_syncs_);
+    return;
+  }
 
-  if (type == kQuery || type == kBind || type == kParse) begin_request(session_->holds_row_locks());
+  const bool owes_ready = type == kSync || type == kQuery || type == kFunctionCall;
+  if (type == kQuery || type == kBind || type == kParse) {
+    if (resumable_ && resumable_->is_crowded() && !resumable_->flush_until_acknowledged()) {
+      ended_ = true;
+      return;
+    }
+    begin_request(session_->holds_row_locks());
+  }
+  if (resumable_) resumable_->begin_request(owes_ready);
   if (type != kFlush) at_rest_ = false;
   const Outcome<> outcome = dispatch(request);
   if (!outcome) report(outcome.error());
   stream_patience_ = {};
-  if (type == kSync || type == kQuery || type == kFunctionCall) {
-    ready();
-  } else {
-    skipping_to_sync_ = !outcome;
-    std::ignore = type == kFlush ? flush() : flush_if_full();
-  }
+  finish_request(owes_ready, outcome.has_value());
+}
+
+void Conversation::finish_request(bool owes_ready, bool succeeded) {
+  if (owes_ready) return ready();
+  skipping_to_sync_ = !succeeded;
+  if (resumable_) resumable_->end_request(at_rest_, skipping_to_sync_, repeats_syncs_);
+  std::ignore = last_request_ == kFlush ? flush() : flush_if_full();
+}
+
+Outcome<> Conversation::admit_through_gateway(char type) {
+  if (type == kFlush || type == kClose) return {};
+  if (std::optional<Diagnostic> lost = resumable_ ? resumable_->take_error(type != kSync) : std::nullopt)
+    return abort_on_error<void>(std::unexpected(*std::move(lost)));
+  const Lsn awaited = link_.gateway()->awaited();
+  return awaited == Lsn() || type == kSync ? Outcome<>() : session_->movable()->await_replay(awaited);
 }
 
 Outcome<> Conversation::dispatch(const Message& request) {
+  if (link_.gateway() != nullptr) TRY(admit_through_gateway(request.type));
   TRY(abort_on_error(require_body(request)));
   switch (request.type) {
     case kQuery: {
@@ -248,7 +289,8 @@ void Conversation::add_notifications() {
   if (mailbox == nullptr || ended_) return;
   if (!courier_) courier_ = std::make_unique<Courier>(link_, *mailbox);
   session_->take_notifications([this](const sql::Notification& notification) {
-    if (flush_if_full()) replies_.notification(notification);
+    // A frame here would pass for the middle of the request.
+    if (resumable_ || flush_if_full()) replies_.notification(notification);
   });
 }
 
@@ -259,6 +301,7 @@ void Conversation::ready() {
   skipping_to_sync_ = false;
   at_rest_ = status == sql::TransactionStatus::kIdle;
   owed_ = true;
+  if (resumable_) resumable_->end_request(at_rest_, false, repeats_syncs_);
   std::ignore = flush_if_full();
 }
 
@@ -275,15 +318,23 @@ Instant Conversation::stall_deadline() const {
 }
 
 Result<> Conversation::flush() {
+  return ended_ || !replies_.bytes().empty() ? flush_even_if_empty() : Result<>();
+}
+
+Result<> Conversation::flush_even_if_empty() {
   if (ended_) return session_over();
-  if (replies_.bytes().empty()) return {};
   owed_ = false;
   link_.set_activity(Activity::kSending);
   // Link::cut_off() may have seen an earlier activity, and left writes open.
   const Instant deadline = link_.closing() == Closing::kNow ? now() + 1s : kNever;
   const Instant stalled_at = stall_deadline();
-  ended_ =
-      !release_replies() || !(hear_ ? send_to_stream(deadline) : link_.send(std::min(deadline, stalled_at)));
+  const auto send = [&] {
+    if (hear_) return send_to_stream(deadline);
+    if (resumable_) return resumable_->send(std::min(deadline, stalled_at));
+    return link_.send(std::min(deadline, stalled_at),
+                      link_.gateway() != nullptr ? head_without_ticket() : FrameHead());
+  };
+  ended_ = !release_replies() || !send();
   link_.set_activity(Activity::kWorking);
   if (ended_) return session_over();
   return {};
@@ -320,13 +371,13 @@ bool Conversation::release_replies() {
   const Outcome<> released = session_->release_output();
   if (!released) {
     replies_.clear();
-    link_.send_farewell(released.error());
+    if (!moves_instead(released.error())) link_.send_farewell(released.error());
   }
   return released.has_value();
 }
 
 void Conversation::end(const Diagnostic& why) {
-  if (std::exchange(ended_, true)) return;
+  if (std::exchange(ended_, true) || moves_instead(why)) return;
   if (!replies_.bytes().empty()) {
     link_.set_activity(Activity::kSending);
     if (!release_replies()) return;
@@ -349,6 +400,7 @@ bool Conversation::may_await_commit() const {
 void Conversation::end_for_closing() {
   const bool fell_behind = courier_ && courier_->has_given_up();
   const std::string reason = fell_behind ? "its notifications could not be kept" : closing_reason_();
+  if (fell_behind) is_over_ = true;
   end(fatal(sql::sqlstate::kAdminShutdown, "terminating connection: " + reason,
             "A transaction that was still open is rolled back. Connect again.")
           .error());
@@ -384,22 +436,25 @@ void Conversation::notice(const Diagnostic& notice) {
 
 Result<> Conversation::command_complete(std::string_view tag) {
   replies_.command_complete(tag);
-  return flush_if_full();
+  // A frame here would pass for the middle of the request, whose answer may be whole.
+  return resumable_ && !ended_ ? Result<>() : flush_if_full();
 }
 
 Result<> Conversation::empty_query() {
   replies_.empty_query();
-  return flush_if_full();
+  return resumable_ && !ended_ ? Result<>() : flush_if_full();
 }
 
 Result<> Conversation::copy_in_start(sql::WireFormat format, std::size_t columns) {
   link_.inbox().keep_message();
   replies_.copy_in_start(format, columns);
+  if (resumable_) resumable_->set_copying_in(true);
   return flush();
 }
 
 Result<std::optional<ByteView>> Conversation::copy_in_read() {
   while (!ended_ || streams_) {
+    if (resumable_ && resumable_->fills_window() && !flush_even_if_empty()) break;
     const auto message = link_.inbox().read(stall_deadline());
     if (!message) {
       end_for_read_failure(message.error());
@@ -408,6 +463,8 @@ Result<std::optional<ByteView>> Conversation::copy_in_read() {
     if (const Outcome<> whole = require_body(*message); !whole) {
       return fail(ErrorCode::kTooLarge, "{}", whole.error().message);
     }
+    if (resumable_ && (message->type == kCopyDone || message->type == kCopyFail))
+      resumable_->set_copying_in(false);
     switch (message->type) {
       case kCopyData:
         return message->body;

@@ -7,6 +7,7 @@
 #include "pgwire/courier.h"
 #include "pgwire/link.h"
 #include "pgwire/requests.h"
+#include "pgwire/resumable.h"
 
 namespace tideline::pgwire {
 
@@ -20,8 +21,9 @@ class Conversation final : public sql::Client {
   Conversation& operator=(const Conversation&) = delete;
   ~Conversation() override;  // Destroys the session.
 
-  // Returns when the client or the server has ended the session.
-  void run(sql::Engine& engine, const sql::Login& login);
+  // Returns when the client or the server has ended the session. With a ticket, it can resume later.
+  void run(sql::Engine& engine, const sql::Login& login, sql::Ticket* ticket = nullptr,
+           const Resumption* resumption = nullptr);
 
   Result<> row_description(std::span<const sql::ColumnDescription> columns) override;
   Result<> data_row(ByteView body) override;
@@ -44,11 +46,14 @@ class Conversation final : public sql::Client {
   Result<> copy_both_hang_up() override;
   [[nodiscard]] std::uint64_t arrivals() const override { return link_.inbox().arrivals(); }
   void send_overdue(Instant working_since) override;
-  void disconnect() override { link_.cut_off(); }
+  [[nodiscard]] sql::Relay* relay() override { return resumable_.get(); }
+  void disconnect() override;
 
  private:
   std::optional<Message> next_request();
   void serve(const Message& request);
+  void finish_request(bool owes_ready, bool succeeded);
+  Outcome<> admit_through_gateway(char type);
   Outcome<> dispatch(const Message& request);
   void look_ahead(ByteView bind);
   Outcome<> describe(ByteView body);
@@ -63,6 +68,7 @@ class Conversation final : public sql::Client {
 
   // The only way for a session's replies to reach the socket (I7).
   Result<> flush();
+  Result<> flush_even_if_empty();
   Result<> flush_if_full();
   [[nodiscard]] Instant stall_deadline() const;
   Result<> send_to_stream(Instant deadline);
@@ -76,6 +82,15 @@ class Conversation final : public sql::Client {
   void end_for_closing();
   void end_for_read_failure(const Error& failure);
 
+  // These are in conversation_moves.cpp.
+  Result<> welcome(const sql::Ticket* ticket);
+  [[nodiscard]] FrameHead head_without_ticket() const;
+  Outcome<> resume(const Resumption& resumption);
+  void end_for_tie(const Resumption& resumption);
+  // True if the session is to resume elsewhere, so that its client hears nothing of `why`.
+  bool moves_instead(const Diagnostic& why);
+  void end_link();
+
   Link& link_;
   Replies& replies_;
   std::function<std::string()> closing_reason_;
@@ -87,6 +102,10 @@ class Conversation final : public sql::Client {
     Instant closing = kNever;
   };
   std::optional<WriteLimits> write_limits_;
+  sql::Ticket* ticket_ = nullptr;
+  std::unique_ptr<Resumable> resumable_;  // With a ticket.
+  bool is_over_ = false;                  // It must not resume.
+  std::atomic<bool> was_killed_ = false;  // By an operator, and so likewise.
   std::unique_ptr<sql::Session> session_;
   std::unique_ptr<Courier> courier_;  // Once the session has listened.
   ParseRequest parse_;

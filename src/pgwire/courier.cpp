@@ -48,7 +48,7 @@ void Courier::deliver() {
   Replies replies;
   const auto send = [&] {
     // Nothing may follow half a message.
-    if (!replies.bytes().empty() && !link_.stream().write(replies.bytes())) link_.stream().shutdown();
+    if (!replies.bytes().empty() && !link_.write(replies.bytes())) link_.stream().shutdown();
     replies.clear();
   };
   mailbox_.take_saved([&](const sql::Notification& notification) {

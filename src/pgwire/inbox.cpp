@@ -96,8 +96,11 @@ Result<> Inbox::fill(std::size_t size, Instant deadline) {
   char* bytes = buffer_->bytes.get();
   std::memmove(bytes, bytes + begin_, end_ - begin_);
   end_ -= std::exchange(begin_, 0);
-  for (; end_ < size; ++arrivals_)
-    end_ += TRY(stream_.read_some({bytes + end_, buffer_->capacity - end_}, deadline));
+  for (; end_ < size; ++arrivals_) {
+    const ByteSpan room(bytes + end_, buffer_->capacity - end_);
+    end_ +=
+        TRY(gateway_ != nullptr ? gateway_->read_some(room, deadline) : stream_.read_some(room, deadline));
+  }
   return {};
 }
 

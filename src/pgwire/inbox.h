@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "pgwire/gateway_end.h"
 #include "runtime/net.h"
 #include "runtime/spinner.h"
 #include "sql/session.h"
@@ -30,6 +31,14 @@ struct Message {
 class Inbox {
  public:
   Inbox(Stream& stream, MemoryBudget& budget);
+
+  // From now on the client's bytes come through it.
+  void read_through(GatewayEnd& gateway) { gateway_ = &gateway; }
+  // Then: how many of them have been read as messages.
+  [[nodiscard]] std::uint64_t consumed() const { return gateway_->delivered() - (end_ - begin_); }
+  // For a gateway, which reads on by itself.
+  [[nodiscard]] ByteView unread() const { return {buffer_->bytes.get() + begin_, end_ - begin_}; }
+  [[nodiscard]] MemoryBudget& budget() const { return budget_; }
 
   // All that has arrived, if the connection opens with a TLS handshake. Otherwise it takes nothing.
   [[nodiscard]] Result<ByteView> take_handshake(Instant deadline);
@@ -104,6 +113,7 @@ class Inbox {
   OwnedBuffer replace_buffer(std::size_t capacity);
 
   Stream& stream_;
+  GatewayEnd* gateway_ = nullptr;
   MemoryBudget& budget_;
   OwnedBuffer buffer_;
   OwnedBuffer kept_;

@@ -1,6 +1,7 @@
 #include "pgwire/link.h"
 
 #include "base/ids.h"
+#include "sql/error.h"
 
 namespace tideline::pgwire {
 
@@ -9,14 +10,27 @@ Link::Link(std::unique_ptr<Stream> accepted, MemoryBudget& budget)
       inbox_(*stream_, budget),
       cancel_secret_(static_cast<std::uint32_t>(random_id())) {}
 
+void Link::speak_in_frames(std::uint32_t cancel_secret) {
+  gateway_ = std::make_unique<GatewayEnd>(*stream_, inbox_.budget());
+  inbox_.read_through(*gateway_);
+  cancel_secret_ = cancel_secret;
+}
+
+Result<> Link::write(ByteView messages, Instant deadline, FrameHead head) {
+  head.kind = FrameHead::kAside;
+  if (gateway_) return gateway_->send(head, {}, messages, deadline);
+  return stream_->write(messages, deadline);
+}
+
 Result<> Link::send_and_keep_reading(Instant deadline) {
-  auto written = stream_->write(replies_.bytes(), deadline);
+  auto written = write(replies_.bytes(), deadline);
   replies_.clear();
   return written;
 }
 
-Result<> Link::send(Instant deadline) {
-  auto written = send_and_keep_reading(deadline);
+Result<> Link::send(Instant deadline, const FrameHead& head) {
+  auto written = write(replies_.bytes(), deadline, head);
+  replies_.clear();
   // Nothing may follow half a message.
   if (!written) stream_->shutdown();
   return written;
@@ -24,7 +38,12 @@ Result<> Link::send(Instant deadline) {
 
 void Link::send_farewell(const sql::Diagnostic& why) {
   replies_.error(why);
-  std::ignore = send(now() + 50ms);
+  const Instant deadline = now() + 50ms;
+  if (!gateway_) return void(send(deadline));
+  const bool may_retry = why.sqlstate == sql::sqlstate::kCannotConnectNow;
+  if (!gateway_->send(may_retry ? FrameHead::kNotNow : FrameHead::kFarewell, replies_.bytes(), deadline))
+    stream_->shutdown();
+  replies_.clear();
 }
 
 void Link::set_session(sql::Session* session) {

@@ -30,8 +30,13 @@ class Link {
   Stream& stream() { return *stream_; }
   Inbox& inbox() { return inbox_; }
   Replies& replies() { return replies_; }
+  // For a gateway's link, whose client knows that secret.
+  void speak_in_frames(std::uint32_t cancel_secret);
+  [[nodiscard]] GatewayEnd* gateway() const { return gateway_.get(); }
+  // Whole messages. `head` is for a gateway.
+  [[nodiscard]] Result<> write(ByteView messages, Instant deadline = kNever, FrameHead head = {});
   // Writes the buffered replies. With a session, only Conversation::flush() may call this.
-  [[nodiscard]] Result<> send(Instant deadline = kNever);
+  [[nodiscard]] Result<> send(Instant deadline = kNever, const FrameHead& head = {});
   // What has arrived stays readable after a failure, and the caller must send no more.
   [[nodiscard]] Result<> send_and_keep_reading(Instant deadline);
   // The same, with a FATAL error last, and without waiting long for the client.
@@ -48,6 +53,9 @@ class Link {
   // Rolls back what is open, but lets answers that are owed go out.
   void close_after_answers();
   void cut_off();
+  // Before it is closed for no fault of its own. A session that has a ticket may then resume.
+  void let_move() { may_move_ = true; }
+  [[nodiscard]] bool may_move() const { return may_move_; }
   [[nodiscard]] std::optional<std::uint32_t> session_id();
   // Whether the client had hung up at the last call already. For one thread, and false while the connection's
   // own is reading, since that notices by itself.
@@ -55,9 +63,11 @@ class Link {
 
  private:
   const std::unique_ptr<Stream> stream_;
+  std::unique_ptr<GatewayEnd> gateway_;
   Inbox inbox_;
   Replies replies_;
-  const std::uint32_t cancel_secret_;
+  std::uint32_t cancel_secret_;  // Fixed before it has a session.
+  std::atomic<bool> may_move_ = false;
   std::atomic<Activity> activity_ = Activity::kAtRest;
   std::atomic<Closing> closing_ = Closing::kNo;
   bool was_hung_up_ = false;

@@ -30,17 +30,6 @@ Outcome<T> in_login(Result<T> result) {
   }
 }
 
-// The wait is the node's doing, so it does not count against the client's time.
-Outcome<> await_turn(Link& link, HandshakeQueue& queue, Instant& deadline) {
-  const Instant began = now();
-  queue.await_turn();
-  if (deadline != kNever) deadline += now() - began;
-  // Otherwise clients that give up and try again could keep the queue full of handshakes for nobody.
-  if (!link.stream().hung_up()) return {};
-  link.stream().shutdown();
-  return fatal(sql::sqlstate::kCannotConnectNow, "the client has hung up");
-}
-
 Outcome<> start_tls(Link& link, const TlsContext& tls, HandshakeQueue& queue, Instant& deadline) {
   // Bytes that came before the handshake would pass for encrypted ones.
   if (!link.inbox().empty()) return fatal(kProtocolViolation, "received unencrypted data after SSL request");
@@ -65,19 +54,12 @@ Outcome<bool> start_direct_tls(Link& link, const TlsContext& tls, HandshakeQueue
   return true;
 }
 
-Outcome<sql::Login> accept_startup(Link& link, ByteView packet, bool encrypted, bool has_tls) {
-  Startup startup = TRY(decode_startup(packet));
+Outcome<> require_privacy(Link& link, bool encrypted, bool has_tls) {
   const Address peer = link.stream().peer();
-  if (!encrypted && !peer.is_loopback()) {
-    return fatal(kInvalidAuthorization, fmt::format("connections from {} must use TLS", peer.host),
-                 has_tls ? "Connect with sslmode=verify-full and the shard's authority as sslrootcert."
-                         : "This node has no certificate. Configure one, or connect over loopback.");
-  }
-  if (startup.newer_version || !startup.unknown_extensions.empty()) {
-    link.replies().negotiate_version(startup.unknown_extensions);
-  }
-  startup.login.client_address = peer.to_string();
-  return std::move(startup.login);
+  if (encrypted || peer.is_loopback()) return {};
+  return fatal(kInvalidAuthorization, fmt::format("connections from {} must use TLS", peer.host),
+               has_tls ? "Connect with sslmode=verify-full and the shard's authority as sslrootcert."
+                       : "This node has no certificate. Configure one, or connect over loopback.");
 }
 
 Outcome<ByteView> ask(Link& link, AuthenticationStep step, ByteView data, Instant deadline) {
@@ -89,6 +71,26 @@ Outcome<ByteView> ask(Link& link, AuthenticationStep step, ByteView data, Instan
 }
 
 }  // namespace
+
+// The wait is the node's doing, so it does not count against the client's time.
+Outcome<> await_turn(Link& link, HandshakeQueue& queue, Instant& deadline) {
+  const Instant began = now();
+  queue.await_turn();
+  if (deadline != kNever) deadline += now() - began;
+  // Otherwise clients that give up and try again could keep the queue full of handshakes for nobody.
+  if (!link.stream().hung_up()) return {};
+  link.stream().shutdown();
+  return fatal(sql::sqlstate::kCannotConnectNow, "the client has hung up");
+}
+
+Outcome<sql::Login> accept_startup(Link& link, ByteView packet, std::string client_address) {
+  Startup startup = TRY(decode_startup(packet));
+  if (startup.newer_version || !startup.unknown_extensions.empty()) {
+    link.replies().negotiate_version(startup.unknown_extensions);
+  }
+  startup.login.client_address = std::move(client_address);
+  return std::move(startup.login);
+}
 
 Outcome<Opening> read_opening(Link& link, const TlsContext* tls, HandshakeQueue& queue, Instant& deadline) {
   bool encrypted = false;
@@ -105,6 +107,7 @@ Outcome<Opening> read_opening(Link& link, const TlsContext* tls, HandshakeQueue&
       if (!in.finish()) return fatal(kProtocolViolation, "invalid cancel request");
       return request;
     }
+    if (code == kGatewayRequest && !encrypted) return GatewayRequest{};
     const bool wants_tls = code == kTlsRequest && !std::exchange(asked_for_tls, true);
     const bool wants_gss = code == kGssRequest && !std::exchange(asked_for_gss, true);
     if (wants_tls && tls != nullptr) {
@@ -113,12 +116,13 @@ Outcome<Opening> read_opening(Link& link, const TlsContext* tls, HandshakeQueue&
     } else if (wants_tls || wants_gss) {
       TRY(in_login(link.stream().write("N", deadline)));
     } else {
-      return TRY(accept_startup(link, packet, encrypted, tls != nullptr));
+      TRY(require_privacy(link, encrypted, tls != nullptr));
+      return StartupPacket{packet, encrypted};
     }
   }
 }
 
-Outcome<sql::Role> authenticate(Link& link, sql::Engine& engine, const std::string& user,
+Outcome<sql::Role> authenticate(Link& link, sql::Engine& engine, const std::string& user, Bytes binding,
                                 ByteView decoy_secret, Instant deadline) {
   const auto found = engine.find_role(user);
   if (!found) return fatal(sql::sqlstate::kCannotConnectNow, found.error().message);
@@ -127,7 +131,6 @@ Outcome<sql::Role> authenticate(Link& link, sql::Engine& engine, const std::stri
   const ScramVerifier decoy = ScramVerifier::decoy(user, decoy_secret);
   ScramExchange exchange(ScramVerifier::parse(role.verifier).value_or(decoy));
 
-  Bytes binding = link.stream().channel_binding();
   const ByteView offer = binding.empty() ? "SCRAM-SHA-256\0\0"sv : "SCRAM-SHA-256-PLUS\0SCRAM-SHA-256\0\0"sv;
   Fields first(TRY(ask(link, AuthenticationStep::kMechanisms, offer, deadline)));
   const std::string_view mechanism = first.text();

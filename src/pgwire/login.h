@@ -18,16 +18,28 @@ struct CancelRequest {
   std::uint32_t secret = 0;
 };
 
-using Opening = std::variant<sql::Login, CancelRequest>;
+struct StartupPacket {
+  ByteView bytes;  // Valid until the next read.
+  bool encrypted = false;
+};
+struct GatewayRequest {};
+
+using Opening = std::variant<StartupPacket, CancelRequest, GatewayRequest>;
 
 // Starts TLS if the client asks and `tls` is not null. Refuses a plaintext login off loopback.
 // The deadline moves by the time spent in the queue.
 [[nodiscard]] Outcome<Opening> read_opening(Link& link, const TlsContext* tls, HandshakeQueue& queue,
                                             Instant& deadline);
 
+// Fails if the client has hung up meanwhile.
+[[nodiscard]] Outcome<> await_turn(Link& link, HandshakeQueue& queue, Instant& deadline);
+
+// Its replies are buffered.
+[[nodiscard]] Outcome<sql::Login> accept_startup(Link& link, ByteView packet, std::string client_address);
+
 // An unknown user goes through the same steps as a known one, and fails with the same error. On
 // success the last replies are buffered, not yet sent.
 [[nodiscard]] Outcome<sql::Role> authenticate(Link& link, sql::Engine& engine, const std::string& user,
-                                              ByteView decoy_secret, Instant deadline);
+                                              Bytes binding, ByteView decoy_secret, Instant deadline);
 
 }  // namespace tideline::pgwire

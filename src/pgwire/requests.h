@@ -53,6 +53,7 @@ inline constexpr std::uint32_t kProtocolVersion = 3U << 16;
 inline constexpr std::uint32_t kCancelRequest = (1234U << 16) | 5678U;
 inline constexpr std::uint32_t kTlsRequest = (1234U << 16) | 5679U;
 inline constexpr std::uint32_t kGssRequest = (1234U << 16) | 5680U;
+inline constexpr std::uint32_t kGatewayRequest = (1234U << 16) | 7700U;  // Tideline's own. See frames.h.
 
 struct Startup {
   sql::Login login;

@@ -6,6 +6,7 @@
 #include "base/ids.h"
 #include "base/logging.h"
 #include "pgwire/conversation.h"
+#include "pgwire/gateway_door.h"
 #include "pgwire/login.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
@@ -26,6 +27,9 @@ constexpr Duration kHangUpGap = 500ms;
 constexpr Duration kAnswerGrace = 500ms;
 // An interruption can fall just before the wait that it was meant for, so it is repeated.
 constexpr Duration kInterruptInterval = 10ms;
+constexpr std::size_t kMaxWatchers = kMaxLoggingIn / 2;
+// How often the shard's record is looked at for a gateway. A change of this node's own role is told at once.
+constexpr Duration kWatchInterval = 100ms;
 
 class ClientServer final : public Server {
  public:
@@ -52,6 +56,7 @@ class ClientServer final : public Server {
     detach("the node is shutting down");
     std::unique_lock lock(mutex_);
     for (Visit& visit : visits_) visit.link.cut_off();
+    hold_changed_.notify_all();
     no_users_.wait(lock, [&] { return visits_.empty(); });
   }
 
@@ -60,6 +65,12 @@ class ClientServer final : public Server {
     CHECK(engine_ == nullptr || engine_ == &engine);
     engine_ = &engine;
     open_ = true;
+    hold_changed_.notify_all();
+  }
+
+  void describe_shard_by(std::function<ShardFacts()> facts) override {
+    const std::scoped_lock lock(mutex_);
+    facts_ = std::move(facts);
   }
 
   void hold_logins(Instant until) override {
@@ -112,6 +123,7 @@ class ClientServer final : public Server {
     Instant stranger_since = now();  // kNever once it has logged in or given way. Guarded by mutex_.
     bool has_session = false;
     bool is_superuser = false;
+    bool watches = false;
   };
   using Visits = std::list<Visit>;
 
@@ -119,6 +131,7 @@ class ClientServer final : public Server {
     std::unique_lock lock(mutex_);
     open_ = false;
     reason_ = std::move(reason);
+    for (Link* link : engine_users_) link->let_move();
     hold_changed_.notify_all();
     return lock;
   }
@@ -168,6 +181,7 @@ class ClientServer final : public Server {
       for (Link* link : engine_users_) {
         const bool vanished = looks_for_silence && link->stream().silence() >= options_.silence_limit;
         if (!vanished && !link->stays_hung_up()) continue;
+        link->let_move();
         link->stream().shutdown();
         if (const auto id = link->session_id()) deserted.push_back(*id);
       }
@@ -189,6 +203,7 @@ class ClientServer final : public Server {
 
   void leave(Visits::iterator visit) {
     const std::scoped_lock lock(mutex_);
+    if (visit->watches) --watchers_;
     if (visit->has_session) --stats_.sessions;
     if (visit->is_superuser) --superuser_sessions_;
     std::erase(engine_users_, &visit->link);
@@ -200,17 +215,127 @@ class ClientServer final : public Server {
     Link& link = visit.link;
     Instant deadline = now() + options_.login_timeout;
     const Opening opening = TRY(read_opening(link, options_.tls.get(), handshakes_, deadline));
-    if (const auto* request = std::get_if<CancelRequest>(&opening)) {
-      const std::scoped_lock lock(mutex_);
-      for (Link* other : engine_users_) other->cancel_if_matches(request->session_id, request->secret);
-      return {};
-    }
-    const auto& login = std::get<sql::Login>(opening);
+    if (const auto* request = std::get_if<CancelRequest>(&opening)) return cancel(*request);
+    if (std::holds_alternative<GatewayRequest>(opening)) return serve_gateway(visit, deadline);
+    const sql::Login login =
+        TRY(accept_startup(link, std::get<StartupPacket>(opening).bytes, link.stream().peer().to_string()));
     sql::Engine* engine = TRY(use_engine(link));
-    const Outcome<sql::Role> role = authenticate(link, *engine, login.user, options_.decoy_secret, deadline);
+    const Outcome<sql::Role> role = authenticate(link, *engine, login.user, link.stream().channel_binding(),
+                                                 options_.decoy_secret, deadline);
     TRY(admit(visit, login, role));
     wait_out_hold();
     Conversation(link, [this] { return closing_reason(); }).run(*engine, login);
+    return {};
+  }
+
+  Outcome<> cancel(const CancelRequest& request) {
+    const std::scoped_lock lock(mutex_);
+    for (Link* other : engine_users_) other->cancel_if_matches(request.session_id, request.secret);
+    return {};
+  }
+
+  Outcome<> serve_gateway(Visit& visit, Instant deadline) {
+    using enum Hello::Purpose;
+    Link& link = visit.link;
+    const auto [gateway, hello] = TRY(greet_gateway(link, options_.tls.get(), handshakes_, deadline));
+    if (hello.purpose == kCancel) return cancel({hello.session_id, hello.cancel_secret});
+    if (const std::scoped_lock lock(mutex_); !facts_) return not_now(reason_);
+    if (hello.purpose == kWatch) return keep_informed(visit);
+    if (hello.purpose > kWatch)
+      return fatal(sql::sqlstate::kFeatureNotSupported, "the gateway is of a later release");
+
+    sql::Login login = TRY(accept_startup(link, hello.startup, hello.client_address));
+    // A drain lets this login finish, and then moves the session.
+    link.set_activity(Link::Activity::kWorking);
+    sql::Engine& engine = *TRY(use_engine(link));
+    const bool may_write = hello.purpose != kLoginToRead;
+    if (may_write && timeline_led_by(engine) == 0) return not_now("this node is not the primary");
+    const sql::Tickets::Holder holder{
+        .gateway = gateway.name,
+        .evict =
+            [&link, &engine] {
+              link.let_move();
+              link.cut_off();
+              if (const auto id = link.session_id()) engine.kill_session(*id);
+            },
+        .waits = [&link] { return link.closing() != Link::Closing::kNow && !link.stream().hung_up(); },
+        .deadline = deadline};
+    const auto conversation = [&] { return Conversation(link, [this] { return closing_reason(); }); };
+
+    if (hello.purpose == kResume) {
+      const Redeemed redeemed = TRY(redeem(link, engine, hello, holder));
+      login = {.user = redeemed.ticket->user,
+               .database = login.database,
+               .client_address = login.client_address,
+               .resumes = true};
+      if (const Outcome<> admitted =
+              admit(visit, login, sql::Role{.superuser = redeemed.ticket->is_superuser});
+          !admitted) {
+        return not_now(admitted.error().message);
+      }
+      conversation().run(engine, login, redeemed.ticket.get(), &redeemed.resumption);
+      return {};
+    }
+    // The client has the gateway's certificate before it, so only what the handshake proved can bind it.
+    TRY(admit(visit, login,
+              authenticate(link, engine, login.user, hello.client_has_tls ? gateway.channel_binding : Bytes(),
+                           options_.decoy_secret, deadline)));
+    std::unique_ptr<sql::Ticket> ticket;
+    if (may_write && !login.replicates) ticket = TRY(issue_ticket(link, engine, login.user, holder));
+    conversation().run(engine, login, ticket.get());
+    return {};
+  }
+
+  // Null if the session must do without. Its client is then warned.
+  Outcome<std::unique_ptr<sql::Ticket>> issue_ticket(Link& link, sql::Engine& engine, const std::string& user,
+                                                     const sql::Tickets::Holder& holder) const {
+    auto ticket = facts_().may_keep_receipts
+                      ? engine.tickets()->issue(user, holder)
+                      : fail(ErrorCode::kUnsupported, "the shard's upgrade is not complete");
+    if (ticket) return *std::move(ticket);
+    const ErrorCode code = ticket.error().code;
+    if (code != ErrorCode::kUnsupported && code != ErrorCode::kDiskFull && code != ErrorCode::kReadOnly) {
+      link.replies().clear();
+      return not_now(ticket.error().message);
+    }
+    link.replies().notice({.severity = "WARNING",
+                           .sqlstate = "01000",
+                           .message = "this session will not outlast a change of primary",
+                           .detail = ticket.error().message});
+    return nullptr;
+  }
+
+  static std::uint64_t timeline_led_by(sql::Engine& engine) {
+    return engine.tickets() != nullptr ? engine.tickets()->timeline_led() : 0;
+  }
+
+  Outcome<> keep_informed(Visit& visit) {
+    std::unique_lock lock(mutex_);
+    if (watchers_ >= std::min(kMaxWatchers, (most_links_ - most_sessions_) / 2))
+      return not_now("too many gateways are watching this node");
+    ++watchers_;
+    visit.watches = true;
+    visit.stranger_since = kNever;
+    Word told;
+    for (Instant due; visit.link.closing() == Link::Closing::kNo;) {
+      lock.unlock();
+      const ShardFacts facts = facts_();
+      Word word{.timeline = facts.timeline, .primary = facts.primary.to_string()};
+      for (const Address& member : facts.members) word.members.push_back(member.to_string());
+      lock.lock();
+      word.serves = open_;
+      word.timeline_led = open_ ? timeline_led_by(*engine_) : 0;
+      if (word == told && now() < due) {
+        hold_changed_.wait_for(lock, kWatchInterval);
+        continue;
+      }
+      told = word;
+      if (word.timeline_led != 0) word.log_end = engine_->tickets()->log_end();
+      lock.unlock();
+      due = now() + kWordInterval;
+      if (!visit.link.gateway()->send(FrameHead::kWord, encode_fields(word), due)) break;
+      lock.lock();
+    }
     return {};
   }
 
@@ -249,7 +374,7 @@ class ClientServer final : public Server {
     visit.has_session = true;
     visit.is_superuser = superuser;
     ++stats_.sessions;
-    ++stats_.logins;
+    ++(login.resumes ? stats_.resumed : stats_.logins);
     return {};
   }
 
@@ -284,6 +409,8 @@ class ClientServer final : public Server {
   std::vector<Link*> engine_users_;  // Not by address, so that a simulation repeats.
   ServerStats stats_;
   std::size_t superuser_sessions_ = 0;
+  std::size_t watchers_ = 0;
+  std::function<ShardFacts()> facts_;  // Set once.
 
   Task acceptor_;
   Task watchman_;

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "runtime/net.h"
 
@@ -28,11 +30,20 @@ struct ServerOptions {
   std::string decoy_secret;
 };
 
+// What gateways are told of the shard.
+struct ShardFacts {
+  std::uint64_t timeline = 0;
+  Address primary;
+  std::vector<Address> members;
+  bool may_keep_receipts = false;  // Every member knows their pages.
+};
+
 struct ServerStats {
   std::uint64_t sessions = 0;  // Open now. The others count since the start.
   std::uint64_t logins = 0;
   std::uint64_t failed_logins = 0;
   std::uint64_t refused = 0;  // For a limit, or while no engine was attached.
+  std::uint64_t resumed = 0;  // Sessions that a gateway has moved here.
   bool open = false;          // Whether clients are let in now.
 };
 
@@ -45,6 +56,9 @@ class Server {
 
   // Lets clients in, also after drain(). Detach before destroying the engine or attaching another.
   virtual void attach(sql::Engine& engine) = 0;
+
+  // Before the first attach(). Until then no gateway is served. It is called from any thread.
+  virtual void describe_shard_by(std::function<ShardFacts()> facts) = 0;
 
   // Logins are completed no sooner than this; a past time lets them go. They then learn whether the
   // node takes writes as of that moment.

@@ -133,6 +133,11 @@ class TcpStream final : public Stream {
     tls_ = TRY(net::TlsChannel::start(socket_, tls, nullptr, deadline, received));
     return {};
   }
+  Result<GatewayIdentity> accept_gateway_tls(const TlsContext& tls, Instant deadline) override {
+    GatewayIdentity identity;
+    tls_ = TRY(net::TlsChannel::accept_gateway(socket_, tls, deadline, identity));
+    return identity;
+  }
   [[nodiscard]] Bytes channel_binding() const override { return tls_ ? tls_->binding() : Bytes(); }
 
   Result<std::size_t> read_some(ByteSpan into, Instant deadline) override {

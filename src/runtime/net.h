@@ -45,6 +45,15 @@ class TlsContext {
   [[nodiscard]] virtual Result<> reload(const TlsFiles& files) = 0;
 };
 
+// A certificate whose common name starts so is a gateway's. It passes for no node's.
+inline constexpr std::string_view kGatewayNamePrefix = "gateway:";
+
+// What a gateway has proved in its handshake.
+struct GatewayIdentity {
+  std::string name;
+  Bytes channel_binding;  // As the gateway's own clients see it.
+};
+
 // One thread may read while another writes, under TLS too. A closed or broken connection is
 // kUnavailable, and a passed deadline kTimeout.
 class Stream {
@@ -59,6 +68,11 @@ class Stream {
   // For a PostgreSQL client that opened with a handshake, of which `received` was already read.
   [[nodiscard]] virtual Result<> accept_direct_tls(const TlsContext& /*tls*/, ByteView /*received*/,
                                                    Instant /*deadline*/) {
+    return fail(ErrorCode::kUnsupported, "this stream has no TLS");
+  }
+  // Fails unless the client shows a gateway's certificate from the authority.
+  [[nodiscard]] virtual Result<GatewayIdentity> accept_gateway_tls(const TlsContext& /*tls*/,
+                                                                   Instant /*deadline*/) {
     return fail(ErrorCode::kUnsupported, "this stream has no TLS");
   }
   // On the server's side: RFC 5929's tls-server-end-point. Empty without TLS, or if the certificate has none.

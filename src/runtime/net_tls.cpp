@@ -104,6 +104,26 @@ const BIO_METHOD* socket_method() {
   return method;
 }
 
+// Empty unless it is a gateway's.
+std::string gateway_name_in(X509* certificate) {
+  std::array<char, 256> name{};
+  if (certificate == nullptr) return {};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
+  return std::string_view(name.data()).starts_with(kGatewayNamePrefix) ? name.data() : "";
+}
+
+Bytes binding_of(X509* certificate) {
+  int hash = NID_undef;
+  if (certificate == nullptr || X509_get_signature_info(certificate, &hash, nullptr, nullptr, nullptr) != 1)
+    return {};
+  const EVP_MD* method = EVP_get_digestbynid(hash == NID_md5 || hash == NID_sha1 ? NID_sha256 : hash);
+  Bytes digest(EVP_MAX_MD_SIZE, '\0');
+  unsigned size = 0;
+  if (method == nullptr || X509_digest(certificate, method, openssl::out(digest), &size) != 1) return {};
+  digest.resize(size);
+  return digest;
+}
+
 class OpenSslChannel final : public net::TlsChannel {
  public:
   OpenSslChannel(const Socket& socket, const OpenSslContext& tls, ByteView received)
@@ -127,7 +147,20 @@ class OpenSslChannel final : public net::TlsChannel {
                   "the certificate of {} is not trusted ({}); check the authority and the host name", host,
                   X509_verify_cert_error_string(verdict));
     }
+    if (connected && !gateway_name_in(SSL_get0_peer_certificate(ssl_.get())).empty())
+      return fail(ErrorCode::kDenied, "{} shows the certificate of a gateway, and not of a node", host);
     return connected;
+  }
+
+  // Its certificate is only for servers, since one for clients would open etcd.
+  Result<GatewayIdentity> accept_gateway(Instant deadline) {
+    SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+    SSL_set_purpose(ssl_.get(), X509_PURPOSE_SSL_SERVER);
+    TRY(accept(deadline));
+    X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+    GatewayIdentity identity{gateway_name_in(certificate), binding_of(certificate)};
+    if (identity.name.empty()) return fail(ErrorCode::kDenied, "the certificate is not a gateway's");
+    return identity;
   }
 
   Result<> accept(Instant deadline) {
@@ -144,16 +177,7 @@ class OpenSslChannel final : public net::TlsChannel {
 
   Bytes binding() override {
     const std::lock_guard lock(mutex_);
-    X509* certificate = SSL_get_certificate(ssl_.get());
-    int hash = NID_undef;
-    if (certificate == nullptr || X509_get_signature_info(certificate, &hash, nullptr, nullptr, nullptr) != 1)
-      return {};
-    const EVP_MD* method = EVP_get_digestbynid(hash == NID_md5 || hash == NID_sha1 ? NID_sha256 : hash);
-    Bytes digest(EVP_MAX_MD_SIZE, '\0');
-    unsigned size = 0;
-    if (method == nullptr || X509_digest(certificate, method, openssl::out(digest), &size) != 1) return {};
-    digest.resize(size);
-    return digest;
+    return binding_of(SSL_get_certificate(ssl_.get()));
   }
 
   Result<std::size_t> read_some(ByteSpan into, Instant deadline) override {
@@ -342,6 +366,16 @@ Result<std::unique_ptr<net::TlsChannel>> net::TlsChannel::start(const Socket& so
                                                                 Instant deadline, ByteView received) {
   auto channel = std::make_unique<OpenSslChannel>(socket, dynamic_cast<const OpenSslContext&>(tls), received);
   TRY(server_host != nullptr ? channel->connect(*server_host, deadline) : channel->accept(deadline));
+  return channel;
+}
+
+Result<std::unique_ptr<net::TlsChannel>> net::TlsChannel::accept_gateway(const Socket& socket,
+                                                                         const TlsContext& tls,
+                                                                         Instant deadline,
+                                                                         GatewayIdentity& identity) {
+  auto channel =
+      std::make_unique<OpenSslChannel>(socket, dynamic_cast<const OpenSslContext&>(tls), ByteView());
+  identity = TRY(channel->accept_gateway(deadline));
   return channel;
 }
 

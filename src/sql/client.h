@@ -47,6 +47,8 @@ struct ColumnDescription {
   WireFormat format = WireFormat::kText;
 };
 
+class Relay;  // See moving.h.
+
 // Called on the session's thread, but for disconnect(). Views last until the call returns. An
 // implementation buffers, and calls Session::release_output() before any byte leaves, also from
 // inside these calls. An error from one of them ends the statement and the session.
@@ -95,6 +97,9 @@ class Client {
   // The answers to a pipeline's earlier transactions wait for the later ones, to share their wait for the
   // log. Long work calls this now and then, since the client may have to act on them first.
   virtual void send_overdue(Instant /*working_since*/) {}
+
+  // Null unless the session can move to another primary.
+  [[nodiscard]] virtual Relay* relay() { return nullptr; }
 
   // From any thread: break the connection, so that the session's thread ends the session.
   virtual void disconnect() = 0;

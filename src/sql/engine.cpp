@@ -15,6 +15,7 @@
 #include "sql/exec/key_watcher.h"
 #include "sql/session/connection.h"
 #include "sql/session/old_indexes.h"
+#include "sql/tickets.h"
 #include "sql/types/text.h"
 #include "txn/commit_rows.h"
 
@@ -168,6 +169,7 @@ class SqlEngine final : public Engine {
 
   [[nodiscard]] ReplicationSlots* slots() const override { return options_.slots; }
   [[nodiscard]] Subscriber* subscriber() const override { return options_.subscriber; }
+  [[nodiscard]] Tickets* tickets() override { return &tickets_; }
   Result<CatalogPtr> saved_catalog(Duration patience) override { return newest_catalog(patience); }
 
   Result<std::optional<Role>> find_role(std::string_view name) override {
@@ -337,6 +339,7 @@ class SqlEngine final : public Engine {
   SlowLog slow_log_;
   Services services_;
   SharedStatements statements_{services_.workspace.budget};
+  Tickets tickets_{services_};
   Mutex mutex_;
   std::map<std::uint32_t, Connection*> sessions_;  // Guarded by mutex_, as is last_id_.
   std::uint32_t last_id_ = 0;

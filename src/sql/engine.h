@@ -30,6 +30,7 @@ namespace tideline::sql {
 struct Catalog;
 class ReplicationSlots;
 class Subscriber;
+class Tickets;
 
 // How a primary learns that no failover has happened (I11). Used only while the database is writable.
 struct Leadership {
@@ -70,6 +71,7 @@ struct Login {
   // The other startup parameters, with `options` split into its -c settings.
   std::vector<std::pair<std::string, std::string>> settings;
   bool replicates = false;  // It asked for replication=database.
+  bool resumes = false;     // It has moved here, and Movable::restore() brings its settings.
 };
 
 inline constexpr std::string_view kWaitingForStandby = "waiting for a standby";
@@ -123,6 +125,7 @@ class Engine {
 
   [[nodiscard]] virtual ReplicationSlots* slots() const { return nullptr; }
   [[nodiscard]] virtual Subscriber* subscriber() const { return nullptr; }
+  [[nodiscard]] virtual Tickets* tickets() { return nullptr; }
   // The newest, once it is saved.
   [[nodiscard]] virtual Result<std::shared_ptr<const Catalog>> saved_catalog(Duration /*patience*/) {
     return fail(ErrorCode::kUnavailable, "this engine has no catalog");

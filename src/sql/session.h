@@ -52,6 +52,8 @@ class Mailbox {
   virtual void take_saved(const Deliver& deliver) = 0;
 };
 
+class Movable;  // See moving.h.
+
 // Used by one thread at a time, with a stack of at least 8 MiB; only cancel() may come from
 // another. A failed call has already aborted the transaction. Destruction rolls back.
 class Session {
@@ -101,6 +103,8 @@ class Session {
   [[nodiscard]] virtual Mailbox* mailbox() { return nullptr; }
   // From that, between transactions: those that are saved, or that release_output() would wait for anyway.
   virtual void take_notifications(const Mailbox::Deliver& /*deliver*/) {}
+
+  [[nodiscard]] virtual Movable* movable() { return nullptr; }
 
   // Whether the last thing that it did was to commit a write.
   [[nodiscard]] virtual bool has_just_committed() const { return false; }

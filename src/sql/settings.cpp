@@ -396,6 +396,44 @@ void Settings::keep_as_defaults() {
   newest_mark_ = 0;
 }
 
+void Settings::save(After after, Bytes& out) const {
+  Encoder encoder(out);
+  for (std::size_t i = 0; i < entries_.size(); ++i) {
+    const Entry& entry = entries_[i];
+    const auto undone = std::ranges::find(undo_, i, &decltype(undo_)::value_type::first);
+    const bool is_undone = after == After::kRollback && undone != undo_.end();
+    const Choice& lasting = (is_undone ? undone->second : entry.values).after_commit;
+    if (i < kDefinitions.size() && !entry.initial.is_given && !lasting.is_given) continue;
+    encoder.put_sized(entry.name);
+    for (const Choice* choice : {&entry.initial, &lasting})
+      encoder.put<std::uint8_t>(choice->is_given ? 1 : 0).put_sized(choice->is_given ? choice->text : "");
+  }
+}
+
+void Settings::restore(ByteView saved) {
+  for (const bool defaults : {true, false}) {
+    for (Decoder in(saved); !in.rest().empty();) {
+      const auto text = [&in] {
+        const std::string_view found = in.get_sized();
+        check_utf8(found);
+        return found;
+      };
+      const auto choice = [&] {
+        const bool is_given = in.get<std::uint8_t>() != 0;
+        const std::string_view value = text();
+        return is_given ? std::optional(value) : std::nullopt;
+      };
+      const std::string_view name = text();
+      const std::optional<std::string_view> initial = choice();
+      const std::optional<std::string_view> lasting = choice();
+      set(name, defaults ? initial : lasting, false);
+    }
+    defaults ? keep_as_defaults() : commit();
+  }
+  // The last report may have been lost with the old primary.
+  for (Entry& entry : entries_) entry.reported.reset();
+}
+
 std::optional<Settings::Shown> Settings::show(std::string_view name) const {
   const auto index = find(name);
   if (!index) return std::nullopt;
@@ -445,6 +483,7 @@ void Settings::end_override(const Mark& first, const Mark& last) {
 }
 
 void Settings::end_local_values() {
+  ++version_;
   for (Entry& entry : entries_) entry.values.current = entry.values.after_commit;
   undo_.clear();
   newest_mark_ = 0;

@@ -68,6 +68,14 @@ class Settings {
   // Makes the present values the session's defaults.
   void keep_as_defaults();
 
+  // For a session that moves. It saves the defaults, and the values that a commit or a rollback would leave.
+  enum class After : bool { kRollback, kCommit };
+  void save(After after, Bytes& out) const;
+  // Each goes through set(), since the bytes come from outside.
+  void restore(ByteView saved);
+  // Rises with each commit that has changed any.
+  [[nodiscard]] std::uint64_t version() const { return version_; }
+
   [[nodiscard]] std::optional<Shown> show(std::string_view name) const;
   [[nodiscard]] std::vector<Shown> show_all() const;
   [[nodiscard]] const Effects& effects() const { return effects_; }
@@ -151,6 +159,7 @@ class Settings {
   MemoryCharge memory_;
   Effects effects_;
   std::uint32_t private_mark_ = 0;
+  std::uint64_t version_ = 1;
   bool changed_ = true;
 };
 

@@ -100,6 +100,7 @@ Result<bool> Cleaner::run_round() {
   TRY(free_spent_pages());
   TRY(followed);
   TRY(tidy_postponed_leaves());
+  if (TRY(primary_.receipts->sweep(now()))) progressed_ = has_backlog_ = true;
   return progressed_;
 }
 

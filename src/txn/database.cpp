@@ -19,6 +19,7 @@ Result<> Database::start_writing() {
   auto primary = std::make_unique<Primary>();
   primary->space = TRY(Space::open(cache));
   primary->lanes = TRY(Lanes::open(*primary->space, meta.transaction_count));
+  primary->receipts = TRY(Receipts::open(*primary->space));
   primary->decided = meta.first_undecided();
   primary->catalog_state = 2 * meta.catalog_version;
   primary->catalog_commit = cache.applied();

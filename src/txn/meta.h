@@ -11,6 +11,7 @@ namespace tideline::txn {
 inline constexpr PageId kMetaPage{1};
 inline constexpr PageId kFirstLanePage{2};
 inline constexpr Owner kVersionPageOwner = 1;
+inline constexpr Owner kReceiptPageOwner = 2;
 
 struct Meta {
   static constexpr std::uint16_t kFormat = 1;  // Of every page that src/tree and src/txn write.
@@ -30,6 +31,11 @@ struct Meta {
   [[nodiscard]] TransactionId first_undecided() const { return std::max(settled, decided); }
 };
 static_assert(sizeof(Meta) == 48);
+
+// What else the meta page holds: the number of the newest receipt page or zero, and UntidyTrees.
+inline constexpr std::size_t kNewestReceiptPageOffset = 1016;
+inline constexpr std::size_t kUntidyTreesOffset = 1024;
+static_assert(sizeof(Meta) <= kNewestReceiptPageOffset);
 
 struct MetaReading {
   Meta meta;

@@ -9,6 +9,7 @@
 #include "txn/database.h"
 #include "txn/history_window.h"
 #include "txn/lanes.h"
+#include "txn/receipts.h"
 #include "txn/sequences.h"
 #include "txn/shared_rows.h"
 #include "txn/snapshot_gate.h"
@@ -22,6 +23,7 @@ namespace tideline::txn {
 struct Primary {
   std::unique_ptr<Space> space;
   std::unique_ptr<Lanes> lanes;
+  std::unique_ptr<Receipts> receipts;
   Sequences sequences;
   Waypoints waypoints;
   Backlog backlog;

@@ -56,7 +56,9 @@ class TransactionState {
 
   LaneWriter lane;
   SharedRows::Held shared_rows;
-  PagePin meta_page;  // Pinned once the catalog has been written, so that the commit cannot fail.
+  PagePin meta_page;     // Pinned once the catalog has been written, so that the commit cannot fail.
+  PagePin receipt_page;  // Likewise, by Transaction::commit_with_receipt().
+  ByteView receipt;
   SummaryBuilder summary;
   NoteWriter notes{database.cache.log(), lane};
   TreeId noted_tree{};  // See Transaction::note_large_values_of().

@@ -188,6 +188,8 @@ Lsn TransactionState::log_commit() {
   const WriteLatch status(lane.status_page());
   Change change(database.cache);
   change.stamp_position(status, lane.status().offset + offsetof(StatusRecord, commit));
+  const WriteLatch for_receipt = receipt_page ? WriteLatch(receipt_page) : WriteLatch();
+  if (receipt_page) Receipts::store(change, for_receipt, receipt);
   const auto log_with_time = [&] {
     std::atomic<int>& stamping = database.counters_of(lane.id()).stamping;
     ++stamping;
@@ -227,6 +229,7 @@ void TransactionState::end(Lsn commit_or_aborted) {
   reader.own = {};
   writes_for_id = 0;
   meta_page = {};
+  receipt_page = {};
   summary.truncate({});
   spoiled_since = kUnspoiled;
   has_dropped = is_vital = false;
@@ -281,6 +284,12 @@ Result<Lsn> Transaction::commit() {
   state.end(position);
   state.reader.depend_on(position);
   return dependency();
+}
+
+Result<> Transaction::commit_with_receipt(PageNumber page, ByteView receipt) {
+  state_->receipt_page = TRY(state_->database.cache.pin_written(page_id(page)));
+  state_->receipt = receipt;
+  return {};
 }
 
 void Transaction::rollback() {
@@ -367,6 +376,8 @@ bool Transaction::unlock_advisory(const AdvisoryLock& lock) {
 }
 
 void Transaction::unlock_all_advisory() { state_->database.waits.unlock_all_advisory(state_->waiter); }
+
+bool Transaction::holds_session_locks() const { return !state_->waiter.session_advisory.empty(); }
 
 std::vector<ListedTableLock> Transaction::all_table_locks() const {
   return state_->database.waits.table_locks();

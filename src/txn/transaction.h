@@ -210,6 +210,9 @@ class Transaction {
   // Logs the commit, if anything was written, and releases all locks without waiting for it to be
   // saved. Gives dependency(). Fails, having rolled back, only after a failed rollback_to().
   [[nodiscard]] Result<Lsn> commit();
+  // The record of this transaction's commit will also store these bytes in a page of Receipts (receipts.h).
+  // They must stay as they are until it ends.
+  [[nodiscard]] Result<> commit_with_receipt(PageNumber page, ByteView receipt);
   void rollback();  // Takes constant time. Harmless when nothing is open.
   [[nodiscard]] Savepoint savepoint() const;
   // Undoes later writes and releases later locks. The savepoint stays usable; later ones do not.
@@ -350,6 +353,7 @@ class Transaction {
   // These two are for the session's locks. False if it did not hold this one.
   bool unlock_advisory(const AdvisoryLock& lock);
   void unlock_all_advisory();
+  [[nodiscard]] bool holds_session_locks() const;
   [[nodiscard]] std::vector<ListedAdvisoryLock> all_advisory_locks() const;  // Of all sessions.
   [[nodiscard]] std::vector<ListedTableLock> all_table_locks() const;        // Likewise.
 

@@ -9,8 +9,7 @@ namespace {
 
 // Unused entries are zero. Earlier releases neither read nor write this part of the meta page.
 using StoredTrees = std::array<TreeId, 880>;
-constexpr std::size_t kOffset = 1024;
-static_assert(sizeof(Meta) <= kOffset && kOffset + sizeof(StoredTrees) <= kPageBodyBytes);
+static_assert(kUntidyTreesOffset + sizeof(StoredTrees) <= kPageBodyBytes);
 
 constexpr int kLeavesAtOnce = 64;
 
@@ -19,7 +18,7 @@ constexpr int kLeavesAtOnce = 64;
 Result<> UntidyTrees::note() {
   if (!noted_) {
     const PagePin pin = TRY(cache_.pin(kMetaPage));
-    const auto stored = load<StoredTrees>(ReadLatch(pin).body() + kOffset);
+    const auto stored = load<StoredTrees>(ReadLatch(pin).body() + kUntidyTreesOffset);
     for (const TreeId tree : noted_.emplace(stored.begin(), std::ranges::find(stored, TreeId{})))
       to_search_[tree].clear();
   }
@@ -33,7 +32,7 @@ Result<> UntidyTrees::note() {
   const PagePin pin = TRY(cache_.pin(kMetaPage));
   const WriteLatch page(pin);
   Change change(cache_);
-  change.set(page, kOffset, stored);
+  change.set(page, kUntidyTreesOffset, stored);
   change.commit();
   noted_ = std::move(untidy);
   return {};

@@ -160,7 +160,8 @@ Outcome<Opening> opening_of(Link& link, const TlsContext* tls) {
 TEST(Opening, NegotiatesEncryptionAndVersion) {
   Harness test(opening(kGssRequest) + opening(kTlsRequest) +
                startup("_pq_.x\0y\0a\0late\0options\0-c a=b\\ c --d-e=f\0"s, kProtocolVersion + 2));
-  const auto login = std::get<sql::Login>(opening_of(test.link, nullptr).value());
+  const auto packet = std::get<StartupPacket>(opening_of(test.link, nullptr).value());
+  const sql::Login login = accept_startup(test.link, packet.bytes, "").value();
   EXPECT_EQ(test.script.output, "NN");
   EXPECT_EQ(test.link.replies().bytes(), message('v', "\0\3\0\0\0\0\0\1_pq_.x\0"s));
   EXPECT_EQ(login.database, "ann");
@@ -219,8 +220,10 @@ TEST(Fuzz, DamagedLoginsFailWithAFatalError) {
     std::mt19937 random(seed);
     Harness test(damaged(valid, random));
     const auto outcome = [&]() -> Outcome<> {
-      TRY(opening_of(test.link, nullptr));
-      TRY(authenticate(test.link, test.engine, "ann", "secret", kNever));
+      const Opening opened = TRY(opening_of(test.link, nullptr));
+      if (const auto* packet = std::get_if<StartupPacket>(&opened))
+        TRY(accept_startup(test.link, packet->bytes, ""));
+      TRY(authenticate(test.link, test.engine, "ann", "", "secret", kNever));
       return {};
     }();
     ASSERT_TRUE(!outcome && outcome.error().fatal()) << "seed " << seed;

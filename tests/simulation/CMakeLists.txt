@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cpp$")
 add_library(simulation STATIC ${sources})
 target_include_directories(simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(simulation PUBLIC tideline_node)
+target_link_libraries(simulation PUBLIC tideline_node tideline_gateway)
 
 add_executable(tideline-simulate main.cpp)
 target_link_libraries(tideline-simulate PRIVATE simulation)

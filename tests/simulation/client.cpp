@@ -69,8 +69,17 @@ Result<> Client::log_in(const Config& node) {
 }
 
 Result<Client::Rows> Client::query(std::string_view sql, Duration patience) {
+  TRY(send_query(sql, patience));
+  return read_until_ready();
+}
+
+Result<> Client::send_query(std::string_view sql, Duration patience) {
   deadline_ = deadline_in(patience);
-  TRY(send("Q", Bytes(sql) + '\0'));
+  return send("Q", Bytes(sql) + '\0');
+}
+
+Result<Client::Rows> Client::read_answer(Duration patience) {
+  deadline_ = deadline_in(patience);
   return read_until_ready();
 }
 

@@ -16,6 +16,9 @@ class Client {
   // The rows of all its statements. An error of the server is kInvalid, and its message starts with the
   // SQLSTATE. After any other, the connection is of no use.
   Result<Rows> query(std::string_view sql, Duration patience);
+  // Its two halves, for a pipeline.
+  Result<> send_query(std::string_view sql, Duration patience);
+  Result<Rows> read_answer(Duration patience);
   // Of the last statement that succeeded.
   [[nodiscard]] const std::string& tag() const { return tag_; }
 

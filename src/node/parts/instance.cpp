@@ -12,6 +12,7 @@
 #include "replication/page_service.h"
 #include "repo/archive/pulse.h"
 #include "runtime/fault.h"
+#include "sql/tickets.h"
 #include "tree/space.h"
 #include "txn/history_window.h"
 
@@ -185,6 +186,9 @@ Result<> Instance::promote(LogSender& sender, const ShardRecord& record, const P
   TRY(open_sql());
   const std::string verifier = ScramVerifier::from_password(config_.superuser_password.value).to_string();
   TRY(sql_->bootstrap(config_.superuser, verifier, record.id));
+  Bytes era = record.id;
+  Encoder(era).put(record.breaks.last_loss().timeline).put(record.breaks.last_rollback().timeline);
+  sql_->tickets()->lead(history.newest().number, std::move(era));
   refuses_writes_ = links_.read_only;  // Only now, as the copy has a password of its own.
   return slots_.lead({.shard_id = record.id,
                       .timeline = cache_->log().history().newest(),

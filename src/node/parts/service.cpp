@@ -27,6 +27,14 @@ Service::Service(Storage& storage, Standing& standing, Links& links, Repairs& re
       links_(links),
       repairs_(repairs) {
   clients->detach(fmt::format("node {} is starting", config_.name));
+  clients->describe_shard_by([&links] {
+    const ShardRecord record = links.records.known().value_or(ShardRecord());
+    pgwire::ShardFacts facts{.timeline = record.timeline.number,
+                             .may_keep_receipts = record.level >= FeatureLevel::kRelease7};
+    if (const Member* primary = record.member(record.primary)) facts.primary = primary->client;
+    for (const Member& member : record.members) facts.members.push_back(member.client);
+    return facts;
+  });
 }
 
 InstanceLinks Service::links_for_instance() {

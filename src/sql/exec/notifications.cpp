@@ -181,6 +181,13 @@ void Notifier::change_channels() {
   channel_memory_.force(queue_.channels.size() * 2 * (kMaxChannelBytes + kOverheadBytes));
 }
 
+bool Notifier::may_listen() {
+  if (has_listened_ && !channels().empty()) return true;
+  return pending_.size() > distinct_.size() && std::ranges::any_of(pending_, [](const std::string& entry) {
+           return Action{entry[0]} == Action::kListen;
+         });
+}
+
 bool Notifier::prepare_commit() {
   if (distinct_.empty()) return !pending_.empty();
   require_primary("NOTIFY");

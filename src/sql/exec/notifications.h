@@ -86,6 +86,8 @@ class Notifier final : public Mailbox {
 
   [[nodiscard]] bool has_listened() const { return has_listened_; }
   [[nodiscard]] std::vector<std::string> channels();
+  // Now, or once its transaction has committed.
+  [[nodiscard]] bool may_listen();
 
   bool await(const std::stop_token& stop) override;
   void take_saved(const Deliver& deliver) override { take(saved_.get(), deliver); }

@@ -12,6 +12,7 @@
 #include "sql/exec/statement_runner.h"
 #include "sql/exec/subquery.h"
 #include "sql/moment.h"
+#include "sql/moving.h"
 #include "sql/own_count.h"
 #include "sql/types/text.h"
 
@@ -456,6 +457,7 @@ std::int64_t Runtime::last_value() {
 
 void Runtime::set_value(Oid oid, std::int64_t value, bool called) {
   require_writable("setval()");
+  before_lasting_effect(client);  // A second run could take back numbers that others have drawn since.
   const Sequence& sequence = open_sequence(oid, privilege::kUpdate);
   if (value < sequence.rules.min || value > sequence.rules.max) {
     throw SqlError(sqlstate::kNumericOutOfRange,
@@ -468,6 +470,21 @@ void Runtime::set_value(Oid oid, std::int64_t value, bool called) {
   await_archive(*this, sequence.name, guard.must_archive);
   if (called && transaction.changed_catalog()) drawn_numbers.note(latest_view_.catalog, oid, value);
   if (called) sequence_values_[oid] = value;
+}
+
+void Runtime::save_sequence_values(Bytes& out) const {
+  Encoder encoder(out);
+  encoder.put(last_sequence_);
+  for (const auto& [sequence, value] : sequence_values_) encoder.put(sequence).put(value);
+}
+
+void Runtime::restore_sequence_values(ByteView saved) {
+  Decoder in(saved);
+  last_sequence_ = in.get<Oid>();
+  while (!in.rest().empty()) {
+    const auto sequence = in.get<Oid>();
+    sequence_values_[sequence] = in.get<std::int64_t>();
+  }
 }
 
 void Runtime::forget_sequence_values() {

@@ -253,6 +253,9 @@ class Runtime final : public Environment {
   void notice(SqlState state, std::string message);
   void warn(SqlState state, std::string message) override;
   void forget_sequence_values();
+  // Those of currval() and lastval(), for a session that moves.
+  void save_sequence_values(Bytes& out) const;
+  void restore_sequence_values(ByteView saved);
   [[nodiscard]] std::optional<Settings::Shown> show(std::string_view name) const;
   void set(std::string_view name, std::optional<std::string_view> value, bool local);
 

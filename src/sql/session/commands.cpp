@@ -8,6 +8,7 @@
 #include "sql/exec/notifications.h"
 #include "sql/exec/operators.h"
 #include "sql/exec/shared_session.h"
+#include "sql/moving.h"
 #include "sql/replication_slots.h"
 #include "sql/routine/calls.h"
 #include "sql/session/materialized_views.h"
@@ -116,32 +117,53 @@ bool give_types_to_windows(const ParameterTypes& inferred, ParameterTypes& given
 
 void Commands::add_statement(std::string_view name, std::shared_ptr<Prepared> prepared) {
   if (name.empty()) {
-    unnamed_ = std::move(prepared);
-    return;
+    unnamed_.prepared = std::move(prepared);
+    return note_change(name);
   }
   MemoryCharge memory(runtime_.memory,
                       sizeof(Prepared) + name.size() + prepared->parameters.types.size() * sizeof(TypeId));
   if (!statements_.try_emplace(std::string(name), Named{std::move(prepared), std::move(memory)}).second)
     throw SqlError(sqlstate::kDuplicateStatement, "prepared statement \"{}\" already exists", name);
+  note_change(name);
+}
+
+Commands::Named* Commands::find_named(std::string_view name) {
+  if (name.empty()) return &unnamed_;
+  const auto found = statements_.find(name);
+  return found != statements_.end() ? &found->second : nullptr;
+}
+
+std::shared_ptr<Prepared>* Commands::find_awake(std::string_view name) {
+  Named* found = find_named(name);
+  if (found == nullptr || !found->prepared) return nullptr;
+  // The caller may give it other types.
+  if (found->prepared->provisional || found->prepared->needs_describe) note_change(name);
+  return &found->prepared;
 }
 
 std::shared_ptr<Prepared>& Commands::find_statement(std::string_view name) {
-  if (name.empty() && unnamed_) return unnamed_;
-  const auto found = statements_.find(name);
-  if (found != statements_.end()) return found->second.prepared;
+  wake(name);
+  if (std::shared_ptr<Prepared>* found = find_awake(name)) return *found;
   if (name.empty())
     throw SqlError(sqlstate::kInvalidStatementName, "unnamed prepared statement does not exist");
   throw SqlError(sqlstate::kInvalidStatementName, "prepared statement \"{}\" does not exist", name);
 }
 
 const Prepared* Commands::statement_if_any(std::string_view name) const {
-  if (name.empty()) return unnamed_.get();
+  if (name.empty()) return unnamed_.prepared.get();
   const auto found = statements_.find(name);
   return found != statements_.end() ? found->second.prepared.get() : nullptr;
 }
 
 void Commands::close_statement(std::string_view name) {
-  name.empty() ? unnamed_.reset() : void(statements_.erase(name));
+  if (name.empty() && !unnamed_.prepared && unnamed_.saved.empty()) return;
+  if (name.empty()) unnamed_ = {};
+  if (name.empty() || statements_.erase(name) > 0) note_change(name);
+}
+
+void Commands::close_named_statements() {
+  for (const auto& [name, statement] : statements_) note_change(name);
+  statements_.clear();
 }
 
 void Commands::declare_parameters(Prepared& prepared, std::span<const Oid> types) {
@@ -351,10 +373,10 @@ std::string Commands::run(Portal& portal, bool among_others) {
       return "PREPARE";
     case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
       if (*node.deallocate_stmt->name == '\0') {
-        statements_.clear();
+        close_named_statements();
         return "DEALLOCATE ALL";
       }
-      (void)find_statement(node.deallocate_stmt->name);
+      if (find_named(node.deallocate_stmt->name) == nullptr) (void)find_statement(node.deallocate_stmt->name);
       close_statement(node.deallocate_stmt->name);
       return "DEALLOCATE";
     case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
@@ -414,8 +436,10 @@ std::string Commands::run(Portal& portal, bool among_others) {
       break;
   }
   const Override busy(runtime_.frame().bars_writes, true);
-  if (is_about_subscription(node))
+  if (is_about_subscription(node)) {
+    before_lasting_effect(runtime_.client);  // On the publisher.
     return run_subscription_statement(runtime_, node, in_block, [&] { block_.end_implicit(); });
+  }
   const std::string_view concurrent = concurrent_command(node);
   if (concurrent.empty()) return run_ddl(runtime_, node);
   return run_alone(concurrent, [&] { return run_concurrent_ddl(runtime_, node, control_of(block_)); });
@@ -454,8 +478,8 @@ std::string Commands::discard(const PgQuery__DiscardStmt& statement) {
     portals_.close_all();
     runtime_.transaction.unlock_all_advisory();
     if (runtime_.notifier) runtime_.notifier->unlisten({});
-    statements_.clear();
-    unnamed_.reset();
+    close_named_statements();
+    close_statement("");
     runtime_.settings.reset_all();
   }
   if (all || statement.target == PG_QUERY__DISCARD_MODE__DISCARD_TEMP) drop_temporary_objects(runtime_);

@@ -44,6 +44,17 @@ class Commands {
   [[nodiscard]] const Prepared* statement_if_any(std::string_view name) const;
   void close_statement(std::string_view name);
 
+  // For a session that moves: see Movable. The third is false for a key that is not a statement's.
+  void put_changes(Bytes& changes) const;
+  void forget_changes();
+  [[nodiscard]] bool restore(ByteView key, ByteView value);
+  // Prepares a statement that has moved here, unless that is done. Throws ResultChanged.
+  using Preparer =
+      std::function<std::shared_ptr<Prepared>(std::string_view text, std::span<const Oid> types)>;
+  void wake(std::string_view name, const Preparer& prepare = {});
+  // Null until then, and if there is none.
+  [[nodiscard]] std::shared_ptr<Prepared>* find_awake(std::string_view name);
+
  private:
   struct TextHash {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
@@ -53,8 +64,12 @@ class Commands {
     std::shared_ptr<Prepared> prepared;
     MemoryCharge memory;
     bool types_were_told = false;
+    Bytes saved;  // Instead of `prepared`, until wake().
   };
 
+  [[nodiscard]] Named* find_named(std::string_view name);
+  void note_change(std::string_view name);
+  void close_named_statements();
   std::unique_ptr<Plan> plan_to_describe(Prepared& prepared, Locks locks);
   void compare_with_newest(Prepared& prepared, ParameterTypes given);
   std::string run(Portal& portal, bool among_others);
@@ -74,8 +89,10 @@ class Commands {
   Runtime& runtime_;
   Portals& portals_;
   TransactionBlock& block_;
-  std::shared_ptr<Prepared> unnamed_;
+  Named unnamed_;
   boost::unordered_flat_map<std::string, Named, TextHash, std::equal_to<>> statements_;
+  std::set<std::string> changed_;  // Since forget_changes().
+  bool has_unnamed_changed_ = false;
 };
 
 }  // namespace tideline::sql

@@ -132,7 +132,9 @@ Outcome<> Connection::log_in(const Login& login) {
     shown_.set_user(role->oid);
     settings.force("session_authorization", role->name);
     settings.force("is_superuser", role->superuser ? "on" : "off");
-    for (const auto& [name, value] : role->settings) settings.set(name, value, false);
+    for (const auto& [name, value] : role->settings) {
+      if (!login.resumes) settings.set(name, value, false);
+    }
     for (const auto& [name, value] : login.settings) {
       check_utf8(name);
       check_utf8(value);
@@ -382,8 +384,18 @@ Outcome<> Connection::parse(std::string_view statement, std::string_view text,
   });
 }
 
+std::shared_ptr<Prepared>& Connection::wake_statement(std::string_view name) {
+  set_limits(now());
+  commands_.wake(name, [&](std::string_view text, std::span<const Oid> types) {
+    return prepare(text, types, !name.empty());
+  });
+  error_text_ = {};
+  return commands_.find_statement(name);
+}
+
 std::shared_ptr<Prepared>& Connection::use_statement(std::string_view name, bool to_describe) {
-  std::shared_ptr<Prepared>& prepared = commands_.find_statement(name);
+  std::shared_ptr<Prepared>* awake = commands_.find_awake(name);
+  std::shared_ptr<Prepared>& prepared = awake != nullptr ? *awake : wake_statement(name);
   if (prepared->provisional || commands_.is_of_other_moment(*prepared)) [[unlikely]] {
     begin_preparing(*prepared);
     commands_.follow_moment(name);
@@ -521,6 +533,7 @@ Outcome<> Connection::sync() {
   return guarded([&] {
     // An error would tell the client that what a procedure has committed was rolled back.
     if (block_.state() == TransactionBlock::State::kImplicit && !ended_with_own_commit()) set_limits(now());
+    const Override ends_request(block_.last_tag, std::optional<std::string_view>(""));
     block_.end_implicit();
     become_idle();
   });
@@ -572,6 +585,7 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
   // Before the tag, which must not report success if the commit fails.
   if (ends_block) {
     if (runtime_.transaction.has_written()) heed_interrupts();
+    const Override ends_request(block_.last_tag, std::optional<std::string_view>(tag_));
     block_.end_implicit();
   }
   must(tag_.empty() ? runtime_.client.empty_query() : runtime_.client.command_complete(tag_));
@@ -596,6 +610,9 @@ void Connection::count_call(Portal& portal) {
 void Connection::start(Portal& portal, std::uint32_t row_limit, Protocol protocol) {
   const Node* node = portal.prepared->node;
   if (node == nullptr || NODE_IS(*node, TRANSACTION_STMT)) {
+    const Override ends_request(block_.last_tag, protocol != Protocol::kOneOfSeveral
+                                                     ? std::optional<std::string_view>("COMMIT")
+                                                     : std::nullopt);
     tag_ = node == nullptr ? "" : block_.run(*node->transaction_stmt);
     portal.finish();
     return;
@@ -653,7 +670,8 @@ void Connection::take_notifications(const Mailbox::Deliver& deliver) {
 }
 
 TransactionStatus Connection::status() const {
-  if (block_.state() == TransactionBlock::State::kFailed) return TransactionStatus::kFailed;
+  if (block_.state() == TransactionBlock::State::kFailed && !block_.hides_failure())
+    return TransactionStatus::kFailed;
   return block_.state() == TransactionBlock::State::kNone ? TransactionStatus::kIdle
                                                           : TransactionStatus::kOpen;
 }

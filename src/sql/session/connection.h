@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sql/engine.h"
+#include "sql/moving.h"
 #include "sql/session/commands.h"
 #include "sql/session/nested_statements.h"
 #include "sql/session/read_ahead.h"
@@ -12,7 +13,7 @@
 
 namespace tideline::sql {
 
-class Connection final : public Session {
+class Connection final : public Session, private Movable {
  public:
   // `on_close` is called first thing in the destructor.
   Connection(Services& services, SharedStatements& statements, SlowLog& slow_log,
@@ -47,6 +48,7 @@ class Connection final : public Session {
   [[nodiscard]] TransactionStatus status() const override;
   Outcome<> release_output() override;
   [[nodiscard]] Mailbox* mailbox() override;
+  [[nodiscard]] Movable* movable() override { return this; }
   void take_notifications(const Mailbox::Deliver& deliver) override;
   [[nodiscard]] bool has_just_committed() const override {
     return gate_.has_just_committed() || committed_inside_;
@@ -80,6 +82,15 @@ class Connection final : public Session {
     txn::Snapshot snapshot;
   };
 
+  // These are in moving.cpp.
+  void put_changes(bool committed, Bytes& changes) override;
+  void forget_changes() override;
+  [[nodiscard]] Tie tie() const override;
+  [[nodiscard]] OpenWork open_work() const override;
+  [[nodiscard]] Lsn seen() const override { return runtime_.transaction.dependency(); }
+  Outcome<> await_replay(Lsn position) override;
+  Outcome<> restore(const SessionState& state, OpenWork lost) override;
+
   template <class Body>
   auto guarded(Body body) -> Outcome<decltype(body())>;
   Diagnostic handle_failure(const SqlError& error, std::string_view routine = {});
@@ -108,6 +119,7 @@ class Connection final : public Session {
                                     bool named);
   // The statement of that name, made fit for the present transaction.
   std::shared_ptr<Prepared>& use_statement(std::string_view name, bool to_describe = false);
+  std::shared_ptr<Prepared>& wake_statement(std::string_view name);
   std::optional<Untold> take_untold(std::string_view statement);
   void parse_again(std::shared_ptr<Prepared>& prepared, const Untold& untold);
   void keep_for_bind(std::shared_ptr<Prepared>& prepared, const Untold& untold);
@@ -160,7 +172,10 @@ class Connection final : public Session {
   std::optional<Untold> untold_;
   std::optional<Told> told_;
   Literals literals_;
-  Bytes key_;  // Of a shared statement.
+  Bytes key_;                        // Of a shared statement.
+  std::uint64_t sent_settings_ = 0;  // The version that the gateway has.
+  Bytes sequence_values_;
+  Bytes sent_sequence_values_;
 
   SlowLog& slow_log_;
   ShownActivity shown_;

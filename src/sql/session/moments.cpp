@@ -22,7 +22,8 @@ void Commands::describe_for_moment(Prepared& prepared) {
 
 void Commands::follow_moment(std::string_view name) {
   const auto found = statements_.find(name);
-  if (found == statements_.end() || !is_of_other_moment(*found->second.prepared)) return;
+  if (found == statements_.end() || !found->second.prepared || !is_of_other_moment(*found->second.prepared))
+    return;
   const Prepared& old = *found->second.prepared;
   auto fresh = std::make_shared<Prepared>(old.script, old.node);
   fresh->text = old.text;
@@ -33,11 +34,12 @@ void Commands::follow_moment(std::string_view name) {
     throw ResultChanged();
   fresh->needs_describe = old.needs_describe || !fresh->has_result_of(old);
   found->second.prepared = std::move(fresh);
+  note_change(name);
 }
 
 void Commands::types_were_told(std::string_view name) {
-  if (const auto found = statements_.find(name); found != statements_.end())
-    found->second.types_were_told = true;
+  const auto found = statements_.find(name);
+  if (found != statements_.end() && !std::exchange(found->second.types_were_told, true)) note_change(name);
 }
 
 }  // namespace tideline::sql

@@ -96,6 +96,10 @@ class Portals {
   void close_all() noexcept;
   // Before a commit: holds the cursors WITH HOLD, and closes the rest.
   void hold_or_close();
+  [[nodiscard]] bool has_any() const { return unnamed_.prepared || !named_.empty(); }
+  [[nodiscard]] bool has_held_cursor() const {
+    return std::ranges::any_of(named_, [](const auto& entry) { return entry.second.outlives_commit; });
+  }
   void committed() { first_uncommitted_ = next_serial_; }
   [[nodiscard]] std::uint64_t next_serial() const { return next_serial_; }
 

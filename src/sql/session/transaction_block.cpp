@@ -3,6 +3,7 @@
 #include "sql/exec/archive_wait.h"
 #include "sql/exec/notifications.h"
 #include "sql/exec/statement_runner.h"
+#include "sql/moving.h"
 
 namespace tideline::sql {
 
@@ -44,8 +45,14 @@ void TransactionBlock::commit_writes() {
   if (!runtime_.drawn_numbers.empty()) secure_drawn_numbers(runtime_);
   const bool notifies = runtime_.notifier && runtime_.notifier->prepare_commit();
   const bool wrote = runtime_.transaction.has_written();
+  Relay* const relay = wrote ? runtime_.client.relay() : nullptr;
+  if (relay != nullptr) {
+    const Relay::Receipt receipt = must(relay->before_commit(last_tag));
+    if (receipt.page != 0) must(runtime_.transaction.commit_with_receipt(receipt.page, receipt.bytes));
+  }
   if (wrote && killed_.stop_requested()) throw terminated();
   notifies ? runtime_.notifier->commit() : void(must(runtime_.transaction.commit()));
+  if (relay != nullptr) relay->committed();
   runtime_.drawn_numbers.log(runtime_.services.database, runtime_.transaction);
   portals_.committed();
   runtime_.settings.commit();
@@ -94,7 +101,15 @@ void TransactionBlock::release(const Savepoint& savepoint) {
   runtime_.events.release(savepoint.events);
 }
 
+void TransactionBlock::lose(bool has_failed) {
+  state_ = State::kFailed;
+  started_at_ = now();
+  is_lost_ = true;
+  hides_failure_ = !has_failed;
+}
+
 void TransactionBlock::fail() noexcept {
+  hides_failure_ = false;
   if (state_ == State::kNone || state_ == State::kImplicit) return roll_back();
   try {
     if (savepoints_.empty()) {
@@ -111,17 +126,23 @@ void TransactionBlock::fail() noexcept {
   state_ = State::kFailed;
 }
 
-void TransactionBlock::require_exit(const Node* statement) {
+void TransactionBlock::require_exit(const Node* statement) const {
   if (statement == nullptr) return;
   if (NODE_IS(*statement, TRANSACTION_STMT)) {
     const PgQuery__TransactionStmtKind kind = statement->transaction_stmt->kind;
     if (kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT ||
         kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK ||
-        kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO) {
+        (kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO && !is_lost_)) {
       return;
     }
   }
-  throw in_failed_transaction();
+  throw is_lost_ ? rolled_back_by_move() : in_failed_transaction();
+}
+
+SqlError rolled_back_by_move() {
+  return SqlError(sqlstate::kSerializationFailure,
+                  "the transaction was rolled back, because the gateway lost its link to the primary")
+      .with_hint("Nothing of it was committed. Run it again; this connection goes on.");
 }
 
 SqlError in_failed_transaction() {
@@ -155,6 +176,9 @@ std::string_view TransactionBlock::end(bool commits) {
     return "COMMIT";
   }
   roll_back();
+  hides_failure_ = false;
+  // Drivers take the tag ROLLBACK for a success, unless they have seen an error.
+  if (std::exchange(is_lost_, false) && commits) throw rolled_back_by_move();
   return "ROLLBACK";
 }
 

@@ -51,6 +51,12 @@ class TransactionBlock {
   // After any error. Releases at once the locks that the failed part took.
   void fail() noexcept;
 
+  // Stands for a block that a move has rolled back. The client may know already that it `has_failed`.
+  void lose(bool has_failed);
+  [[nodiscard]] bool hides_failure() const { return hides_failure_; }
+  // While this is set, a commit ends the client's request, whose answer lacks only this tag, if any.
+  std::optional<std::string_view> last_tag;
+
   struct Savepoint {
     std::string name;
     txn::Savepoint writes;
@@ -74,7 +80,7 @@ class TransactionBlock {
   void roll_back() noexcept;
   std::string_view end(bool commits);
   [[nodiscard]] std::size_t find_savepoint(std::string_view name) const;
-  static void require_exit(const Node* statement);
+  void require_exit(const Node* statement) const;
 
   Runtime& runtime_;
   Portals& portals_;
@@ -85,9 +91,12 @@ class TransactionBlock {
   Instant started_at_;
   bool has_run_statement_ = false;
   bool rolling_back_ = false;  // If ROLLBACK TO is stopped, only the client may ask for the rest.
+  bool is_lost_ = false;
+  bool hides_failure_ = false;  // It is lost, and the client has had no error yet.
   std::vector<Savepoint> savepoints_;
 };
 
 [[nodiscard]] SqlError in_failed_transaction();
+[[nodiscard]] SqlError rolled_back_by_move();
 
 }  // namespace tideline::sql

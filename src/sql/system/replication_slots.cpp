@@ -4,6 +4,7 @@
 #include "sql/engine.h"
 #include "sql/exec/runtime.h"
 #include "sql/expr/function.h"
+#include "sql/moving.h"
 #include "sql/system/view_builder.h"
 #include "sql/types/log_position.h"
 #include "sql/types/numeric.h"
@@ -57,16 +58,19 @@ Value create_slot(const Call& call) {
   Runtime& runtime = call.environment().session();
   const auto flag = [&](std::size_t at) { return call.args.size() > at && call[at].is_true(); };
   if (flag(3)) throw unsupported("two-phase commit");
+  before_lasting_effect(runtime.client, flag(2) ? Tie::kTemporarySlot : Tie::kNone);
   return name_and_position(call, slots_of(runtime).create(runtime, call.text(0), call.text(1), flag(2)));
 }
 
 Value advance_slot(const Call& call) {
   Runtime& runtime = call.environment().session();
+  before_lasting_effect(runtime.client);
   return name_and_position(call, slots_of(runtime).advance(runtime, call.text(0), position_in(call[1])));
 }
 
 Value drop_slot(const Call& call) {
   Runtime& runtime = call.environment().session();
+  before_lasting_effect(runtime.client);
   slots_of(runtime).drop(runtime, call.text(0));
   return Value::bytes({});
 }

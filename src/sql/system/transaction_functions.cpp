@@ -4,6 +4,7 @@
 #include "sql/engine.h"
 #include "sql/exec/row_notes.h"
 #include "sql/expr/function.h"
+#include "sql/moving.h"
 #include "sql/types/log_position.h"
 #include "txn/lanes.h"
 
@@ -26,7 +27,10 @@ Value emit_message(const Call& call) {
   Runtime& runtime = call.environment().session();
   const bool transactional = call[0].is_true();
   std::optional<txn::Transaction> alone;
-  if (!transactional) alone.emplace(runtime.services.database).begin();
+  if (!transactional) {
+    before_lasting_effect(runtime.client);
+    alone.emplace(runtime.services.database).begin();
+  }
   txn::Transaction& transaction = alone ? *alone : runtime.transaction;
   must(transaction.claim_id());
   const Lsn position = runtime.services.database.cache().log().end();

@@ -1,0 +1,1 @@
+tideline_module(gateway USES pgwire)
