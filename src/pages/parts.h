@@ -8,6 +8,7 @@
 #include "pages/local_source.h"
 #include "pages/place_return.h"
 #include "pages/prefaulter.h"
+#include "pages/stub_maker.h"
 #include "pages/stubs.h"
 #include "pages/warmer.h"
 #include "runtime/allowance.h"
@@ -41,6 +42,7 @@ struct PageCache::Parts {
         evictor(table, writer, position),
         merger(table, pending, loader, writer, position),
         warmer(table, pending, loader),
+        stub_maker(*this),
         checkpointer(control, log, table, *files, writer, loader, merger, position, options),
         place_return(start_returning_places(*files, log, checkpointer.redo())),
         filler(fetcher ? start_filling(control, *files, *options.origin) : Task()),
@@ -85,6 +87,7 @@ struct PageCache::Parts {
   Evictor evictor;
   Merger merger;
   Warmer warmer;
+  StubMaker stub_maker;
   Checkpointer checkpointer;
   Task place_return;
   Task filler;

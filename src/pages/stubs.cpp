@@ -59,6 +59,12 @@ bool Stubs::load(PageId page, Stub& stub) {
   return true;
 }
 
+bool Stubs::load_or_note_lack(PageId page, Stub& stub) {
+  if (!empty() && load(page, stub)) return true;
+  parts_.stub_maker.note_lack(page);
+  return false;
+}
+
 void Stubs::keep(PageId page, const Stub& stub, bool spoil) {
   StoredStub stored;  // NOLINT(*-member-init)
   store(stored.data(), StubHead{0, stub.body_crc, stub.position.offset(), stub.body_check});
@@ -85,7 +91,7 @@ bool Stubs::may_serve(PageId page) const {
   return store_.wants(page) && parts_.position.writable && parts_.table.guess(page) == nullptr;
 }
 
-bool Stubs::find(PageId page, Stub& stub) { return may_serve(page) && load(page, stub); }
+bool Stubs::find(PageId page, Stub& stub) { return may_serve(page) && load_or_note_lack(page, stub); }
 
 bool Stubs::is_current(PageId page, const Stub& stub, Bytes* edits) {
   const PendingEdits::Slot slot(parts_.pending, page);
@@ -171,6 +177,7 @@ void Stubs::renew(PageId id, const char* page, bool spoil) {
   if (!parts_.position.consistent()) return;
   Stub stub;
   const bool had = load(id, stub);
+  if (had && stub.position > page_position(page)) return;
   if (had && stub.position == page_position(page)) {
     if (stub.body_crc != stated_body_crc(page)) {
       note_wrong(id);
@@ -193,7 +200,7 @@ void Stubs::renew(PageId id, const char* page, bool spoil) {
 // The edit's two checksums prove that the stub was of the version that the primary changed.
 void Stubs::follow(const Edit& edit, Lsn position) {
   Stub stub;
-  if (empty() || !store_.wants(edit.page) || !load(edit.page, stub)) return;
+  if (!store_.wants(edit.page) || !load_or_note_lack(edit.page, stub)) return;
   const bool follows = position > stub.position && has_body_check(edit) && rules_->advance(stub, edit) &&
                        stub.body_crc == edit.body_crc && same_body_check(stub.body_check, stated_check(edit));
   stub.position = position;

@@ -54,7 +54,7 @@ class Stubs {
 
   // Hears of a frame that is about to be freed. Hold no latch.
   void note_leaving(const PagePin& pin);
-  // The same for a whole page that has every change up to its position.
+  // The same for a whole page that was read without a frame. It leaves a newer stub as it is.
   void offer(PageId id, const char* page);
   // Hears of each edit that replay applies or leaves pending.
   void note_replayed(const Edit& edit) {
@@ -64,12 +64,14 @@ class Stubs {
   void follow(const Edit& edit, Lsn position);
   void drop(PageId page);
 
+  [[nodiscard]] bool are_on() const { return rules_ != nullptr; }
   void set_limit(std::size_t bytes) { store_.set_limit(bytes); }
   [[nodiscard]] std::size_t memory() const { return store_.memory(); }
   [[nodiscard]] StubStatistics statistics() const;
 
  private:
   [[nodiscard]] bool load(PageId page, Stub& stub);
+  [[nodiscard]] bool load_or_note_lack(PageId page, Stub& stub);
   void keep(PageId page, const Stub& stub, bool spoil = false);
   void note_wrong(PageId page);
   void renew(PageId id, const char* page, bool spoil);

@@ -96,10 +96,10 @@ TEST_F(Unread, NoKeyIsTakenTwice) {
     EXPECT_FALSE(must(client.insert(table, scattered_key(row), "again")));
     const Bytes key = next_unread_key();
     EXPECT_TRUE(must(client.insert(table, key, "first")));
-    EXPECT_FALSE(in_frame(key));
     EXPECT_FALSE(must(client.insert(table, key, "again")));
     free_leaves(node, false);
   }
+  EXPECT_GT(stubs_of(node).edits, 80);
 }
 
 TEST_F(Unread, TheNewRowIsLockedAndHiddenUntilItsCommitAndGoneAfterARollback) {
@@ -178,9 +178,11 @@ TEST_F(Unread, AStubThatIsOutOfDateIsNotUsed) {
   client.commit();
   for (const bool written : {false, true}) {
     free_leaves(node, written);
+    cache.stubs().drop(leaf);
     cache.stubs().offer(leaf, old.data());
     EXPECT_EQ(client.get(table, key), "first");
     free_leaves(node, written);
+    cache.stubs().drop(leaf);
     cache.stubs().offer(leaf, old.data());
     EXPECT_FALSE(must(client.insert(table, key, "again")));
   }
@@ -263,6 +265,29 @@ TEST_F(Unread, LeavesOfEarlierReleasesAreRewrittenAtAPace) {
   EXPECT_GE(rewrites, 3);
   EXPECT_LE((rewrites - 1) * 3 * kPageBytes, cache.log().end().bytes_since(start));
   node.restart();
+  expect_all_rows(node);
+}
+
+class UnreadAfterAStart : public Unread {
+ protected:
+  UnreadAfterAStart() : Unread(with_stubs(2 * kMiB)) {}
+};
+
+TEST_F(UnreadAfterAStart, LeavesThatNobodyHasAskedForGetStubs) {
+  insert_rows(node, 40'000);
+  free_leaves(node);
+  node.restart();
+  expect_all_rows(node);  // Which fills the frames.
+  EXPECT_EQ(stubs_of(node).count, 0);
+  insert_rows(node, 150);
+  Stub stub;
+  for (const Instant deadline = now() + 2min; stubs_of(node).count < 400; sleep_for(100us)) {
+    (void)node.storage.cache->stubs().find(page_id(leaf_of(scattered_key(spare++))), stub);  // Reads nothing.
+    ASSERT_LT(now(), deadline);
+  }
+  const std::uint64_t edits = stubs_of(node).edits;
+  insert_rows(node, 300);
+  EXPECT_GT(stubs_of(node).edits - edits, 40);
   expect_all_rows(node);
 }
 
