@@ -6,19 +6,26 @@
 namespace tideline::simulation {
 namespace {
 
-constexpr int kOldPayments = 12'000;  // About twice the cache.
+constexpr int kOldPayments = 5000;
 constexpr int kPayments = 60;
 
 void create_the_past(Script& script) {
   script.sql(
       "CREATE TABLE transfers (id text PRIMARY KEY, number int, reference text);"
       "CREATE INDEX ON transfers (reference);"
-      "CREATE TABLE entries (id text PRIMARY KEY, transfer text REFERENCES transfers)");
+      "CREATE TABLE entries (id text PRIMARY KEY, transfer text REFERENCES transfers, note text)");
+  // The entries are larger than the cache and read no transfer, so no tree stays in frames.
   for (int first = 0; first < kOldPayments; first += 1000) {
-    script.sql(fmt::format(
-        "INSERT INTO transfers SELECT md5(n::text), n, md5('r' || n) FROM generate_series({0}, {0} + 999) n;"
-        "INSERT INTO entries SELECT md5('e' || n), md5(n::text) FROM generate_series({0}, {0} + 999) n",
-        first));
+    script.sql(
+        fmt::format("INSERT INTO transfers SELECT md5(n::text), n, repeat(md5('r' || n), 6) "
+                    "FROM generate_series({0}, {0} + 999) n",
+                    first));
+  }
+  for (int first = 0; first < kOldPayments; first += 1000) {
+    script.sql(
+        fmt::format("INSERT INTO entries SELECT md5('e' || n), NULL, repeat('x', 400) "
+                    "FROM generate_series({0}, {0} + 999) n",
+                    first));
   }
 }
 
