@@ -114,7 +114,8 @@ bool add_tail(Stub& stub, ByteView key, std::size_t most_bytes) {
   return true;
 }
 
-// False if they would take more room than bits.
+// False if they would take more room than bits, or if the keys do not count up, so that new ones would lie
+// below the highest.
 bool make_tails(TreeNode leaf, Stub& stub, std::size_t most_bytes) {
   constexpr std::size_t kTrialKeys = 8;  // If no two of them share a tail, the other cells are not visited.
   stub.size = sizeof(Shape);
@@ -122,7 +123,10 @@ bool make_tails(TreeNode leaf, Stub& stub, std::size_t most_bytes) {
     const std::size_t limit = index < kTrialKeys ? (kTrialKeys - 1) * sizeof(Tail) : most_bytes;
     if (!add_tail(stub, leaf.key(index), std::min(limit, most_bytes))) return false;
   }
-  return true;
+  std::size_t covered = 0;
+  for (std::size_t at = sizeof(Shape); at < stub.size; at += sizeof(Tail))
+    covered += load<Tail>(stub.content.data() + at).highest;
+  return covered <= 2 * leaf.count() + UINT8_MAX;  // The first owner may have begun in another leaf.
 }
 
 // The leaf as far as its stub knows it: the header, the gap, and the words at its edges.

@@ -110,6 +110,17 @@ TEST_F(LeafStubTest, IsSmallAndProvesMostKeysAbsent) {
     EXPECT_FALSE(is_doubtful(numbered_key(owner) + numbered_key(30)));
 }
 
+TEST_F(LeafStubTest, ProvesKeysAbsentThatLieBetweenCloseOnes) {
+  std::vector<Bytes> keys;
+  for (std::uint64_t key = 0; key < 1000; key += 10) keys.push_back(numbered_key(key));
+  start_leaf(keys, 20);
+  ASSERT_TRUE(describe());
+  int doubtful = 0;
+  for (std::uint64_t key = 5; key < 1000; key += 10)
+    doubtful += LeafStub(stub).may_hold(numbered_key(key)) ? 1 : 0;
+  EXPECT_LT(doubtful, 10);
+}
+
 TEST_F(LeafStubTest, OnlyALeafWithRoomAndAGapOfZerosHasOne) {
   start_leaf(random_keys(110), 50);
   EXPECT_FALSE(describe());
