@@ -266,18 +266,15 @@ SqlError unknown_setting(std::string_view name) {
 }
 
 IsolationLevel parse_isolation(std::string_view text) {
-  for (const auto level :
-       {IsolationLevel::kReadUncommitted, IsolationLevel::kReadCommitted, IsolationLevel::kRepeatableRead}) {
+  for (const auto level : {IsolationLevel::kReadUncommitted, IsolationLevel::kReadCommitted,
+                           IsolationLevel::kRepeatableRead, IsolationLevel::kSerializable}) {
     if (same_name(text, name_of(level))) return level;
-  }
-  if (same_name(text, "serializable")) {
-    throw unsupported("SERIALIZABLE isolation")
-        .with_hint("Use REPEATABLE READ, or lock rows with FOR UPDATE.");
   }
   throw invalid_value("transaction_isolation", text);
 }
 
 std::string_view name_of(IsolationLevel level) {
+  if (level == IsolationLevel::kSerializable) return "serializable";
   if (level == IsolationLevel::kRepeatableRead) return "repeatable read";
   return level == IsolationLevel::kReadCommitted ? "read committed" : "read uncommitted";
 }

@@ -14,9 +14,9 @@
 
 namespace tideline::sql {
 
-enum class IsolationLevel : std::uint8_t { kReadUncommitted, kReadCommitted, kRepeatableRead };
+enum class IsolationLevel : std::uint8_t { kReadUncommitted, kReadCommitted, kRepeatableRead, kSerializable };
 
-// Throws 22023, or 0A000 for SERIALIZABLE.
+// Throws 22023.
 [[nodiscard]] IsolationLevel parse_isolation(std::string_view text);
 [[nodiscard]] std::string_view name_of(IsolationLevel level);
 [[nodiscard]] SqlError unknown_setting(std::string_view name);

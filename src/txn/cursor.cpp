@@ -12,6 +12,12 @@ struct Cursor::State {
     row.keys_only = fetch == Fetch::kKeys;
   }
 
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() {
+    if (reads && leaves && last_key) reads->cut_short(read, direction, *last_key);
+  }
+
   Result<bool> next_leaf() {
     if (!leaves) return false;
     TRY(owner.database.waits.check_interrupt(owner.waiter));
@@ -71,6 +77,11 @@ struct Cursor::State {
     row.key = key;
     row.leaf = leaf;
     TRY(owner.reader.fill(view, stored, row));
+    if (reads) [[unlikely]] {
+      last_key = key;
+      row.read = read;
+      row.writes_at_read = owner.reader.own.writes;
+    }
     return true;
   }
 
@@ -82,6 +93,11 @@ struct Cursor::State {
   bool has_gathered = false;
   std::span<const std::uint16_t> unread;
   std::optional<LeafScan> leaves;
+
+  std::shared_ptr<ReadSet> reads;  // Null unless it records.
+  std::uint64_t read = 0;
+  Direction direction = Direction::kForward;
+  std::optional<ByteView> last_key;  // Only while it stands on a row.
 };
 
 Cursor::Cursor(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -90,6 +106,7 @@ Cursor& Cursor::operator=(Cursor&& other) noexcept = default;
 Cursor::~Cursor() = default;
 
 Result<Row*> Cursor::next() {
+  state_->last_key.reset();
   for (State& state = *state_;;) {
     if (!state.gathered.empty()) {
       if (TRY(state.take_gathered())) return &state.row;
@@ -105,14 +122,20 @@ void Cursor::expect_to_read_all() { state_->window_bytes = PastRows::kMaxBytes; 
 bool Cursor::met_versions_on_disk() const { return state_->has_gathered; }
 
 Cursor Transaction::scan(const Snapshot& snapshot, TreeId tree, KeyRange range, Direction direction,
-                         Fetch fetch) {
+                         Fetch fetch, Columns used) {
   auto cursor = std::make_unique<Cursor::State>(*state_, snapshot.view(), fetch);
   cursor->leaves.emplace(Tree(state_->database.cache, tree), range.from, range.until, direction);
+  if (state_->records(snapshot.view(), tree)) {
+    cursor->reads = state_->reads;
+    cursor->direction = direction;
+    cursor->read = cursor->reads->add(
+        Read::of_range(tree, range, snapshot.position(), fetch == Fetch::kKeys ? kNoColumns : used));
+  }
   return Cursor(std::move(cursor));
 }
 
 Result<Cursor> Transaction::get_many(const Snapshot& snapshot, TreeId tree, std::span<const ByteView> keys,
-                                     Fetch fetch) {
+                                     Fetch fetch, Columns used) {
   TransactionState& state = *state_;
   std::vector<PageId> leaves;
   leaves.reserve(keys.size());
@@ -120,6 +143,11 @@ Result<Cursor> Transaction::get_many(const Snapshot& snapshot, TreeId tree, std:
   if (!keys.empty() && leaves.front() != PageId{}) state.database.cache.prefetch(leaves);
 
   auto cursor = std::make_unique<Cursor::State>(state, snapshot.view(), fetch);
+  if (state.records(snapshot.view(), tree)) {
+    cursor->reads = state.reads;
+    cursor->read =
+        state.reads->add_keys(tree, keys, snapshot.position(), fetch == Fetch::kKeys ? kNoColumns : used);
+  }
   Row& newest = cursor->row;
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const auto hint = static_cast<PageNumber>(leaves[index]);

@@ -27,6 +27,7 @@ struct alignas(64) Lane {
   std::atomic<Waiter*> owner = nullptr;
   std::atomic<std::uint32_t> releases = 0;  // Counts rollbacks to savepoints, which release rows.
   std::atomic<bool> has_waiters = false;
+  std::atomic<std::uint64_t> ticket = 0;   // While its transaction commits. See CommitLine.
   std::atomic<PageNumber> first_page = 0;  // As of start-up, or of the lane's first use.
   std::atomic<std::uint64_t> finished_bits = 0;
   std::atomic<Lsn> notes_since = Lsn::max();  // Its transaction has logged no note before this.

@@ -6,6 +6,7 @@
 
 #include "txn/backlog.h"
 #include "txn/cleaner.h"
+#include "txn/commit_line.h"
 #include "txn/database.h"
 #include "txn/history_window.h"
 #include "txn/lanes.h"
@@ -29,6 +30,7 @@ struct Primary {
   Backlog backlog;
   Turnstile turnstile;
   SharedRows shared_rows;
+  CommitLine commit_line;
   std::atomic<TransactionId> decided{};
   // Twice the catalog version, plus one while a commit that changes it is being logged.
   std::atomic<std::uint64_t> catalog_state = 0;

@@ -172,7 +172,7 @@ Result<> Transaction::go_back_to(const Moment& moment) {
       primary != nullptr ? primary->cleaning_to.load() : TRY(read_meta(state.database.cache)).meta.horizon;
   if (view.oldest() < std::min(horizon, present.position())) return out_of_window();
 
-  state.isolation = Isolation::kRepeatableRead;
+  set_isolation(Isolation::kRepeatableRead);
   state.first_view = view;
   state.hold(view.oldest());
   return {};

@@ -36,17 +36,27 @@ Result<bool> TransactionState::copy_newest(const Snapshot::View& view, TreeId tr
   return index.has_value();
 }
 
-Result<bool> Transaction::get(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row, Fetch fetch) {
+Result<bool> Transaction::get(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row, Fetch fetch,
+                              Columns used) {
   TransactionState& state = *state_;
   const Snapshot::View& view = snapshot.view();
-  if (!TRY(state.copy_newest(view, tree, key, 0, row)) ||
-      TRY(state.reader.recall(view, row.stored)) == Recalled::kAbsent) {
-    return false;
-  }
-  row.keys_only = fetch == Fetch::kKeys;
-  row.committed_since_snapshot = row.written_since_snapshot = false;
-  TRY(state.reader.fill(view, row.stored, row));
-  return true;
+  const auto look_up = [&](ByteView wanted) -> Result<bool> {
+    if (!TRY(state.copy_newest(view, tree, wanted, 0, row)) ||
+        TRY(state.reader.recall(view, row.stored)) == Recalled::kAbsent) {
+      return false;
+    }
+    row.keys_only = fetch == Fetch::kKeys;
+    row.committed_since_snapshot = row.written_since_snapshot = false;
+    TRY(state.reader.fill(view, row.stored, row));
+    return true;
+  };
+  row.read = 0;
+  if (!state.records(view, tree)) [[likely]]
+    return look_up(key);
+  const Bytes kept(key);  // It may lie in the row.
+  const bool is_found = TRY(look_up(kept));
+  state.note_key_read(view, tree, kept, fetch == Fetch::kKeys ? kNoColumns : used, row, is_found);
+  return is_found;
 }
 
 Result<bool> Transaction::was_moved_since(const Snapshot& snapshot, TreeId tree, const Row& seen) {

@@ -76,6 +76,9 @@ struct Row {
   Bytes stored;  // The header and the value, as in the tree.
   LargeValue large;
   RowHeader large_for;  // The version that `large` is of.
+  // Under SERIALIZABLE: the read that filled it, and how many writes its transaction had made by then.
+  std::uint64_t read = 0;
+  std::uint64_t writes_at_read = 0;
 };
 
 }  // namespace tideline::txn

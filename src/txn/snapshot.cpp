@@ -96,12 +96,15 @@ Snapshot::~Snapshot() {
 
 Result<Snapshot> Transaction::snapshot() {
   TransactionState& state = *state_;
-  if (state.isolation == Isolation::kReadCommitted || !state.open) return latest_snapshot();
+  const bool follows_commits = state.isolation == Isolation::kReadCommitted;
+  if ((follows_commits && !state.reads) || !state.open) return latest_snapshot();
+  Snapshot::View view = state.first_view && !follows_commits ? *state.first_view : TRY(state.view_of_now());
   if (!state.first_view) {
-    state.first_view = TRY(state.view_of_now());
-    state.hold(state.first_view->oldest());
+    state.first_view = view;
+    state.hold(view.oldest());
   }
-  return Snapshot(state, *state.first_view);
+  view.records_reads = state.reads && !view.may_be_overtaken;
+  return Snapshot(state, view);
 }
 
 Result<Snapshot> Transaction::latest_snapshot() { return Snapshot(*state_, TRY(state_->view_of_now())); }
@@ -123,7 +126,10 @@ Snapshot Transaction::share(const Transaction& owner, const Snapshot& snapshot) 
   reader.recent = owner.state_->reader.recent;
   const auto own = owner.state_->reader.own;  // The owner may be this one.
   reader.own.writes = snapshot.view().own_writes;
-  Snapshot shared(*state_, snapshot.view());
+  if (&owner != this) state_->reads = owner.state_->reads;
+  Snapshot::View view = snapshot.view();
+  view.records_reads = state_->reads && !view.may_be_overtaken;
+  Snapshot shared(*state_, view);
   reader.own = own;
   return shared;
 }

@@ -40,6 +40,25 @@ class TransactionState {
   Lsn log_commit();
   void end(Lsn commit_or_aborted);
 
+  // SERIALIZABLE. The first four are called only if there are `reads`, and mostly only if this holds.
+  [[nodiscard]] bool records(const Snapshot::View& view, TreeId tree) const {
+    return view.records_reads && reads && !is_catalog_tree(tree);
+  }
+  struct Attempt {  // To write or lock a row, as things stood before it.
+    Bytes key;
+    std::uint64_t writes = 0;
+    RowLock mode{};
+  };
+  void note_key_read(const Snapshot::View& view, TreeId tree, ByteView key, Columns columns, Row& row,
+                     bool is_found);
+  void note_key_met(const Snapshot::View& view, TreeId tree, ByteView key);  // By a write that was not made.
+  void note_outcome(const Snapshot::View& view, TreeId tree, const Attempt& attempt, Row& row,
+                    Outcome outcome);
+  void note_given_up(TreeId tree, ByteView key);  // While it still holds the row.
+  [[nodiscard]] Result<> check_reads_so_far();
+  [[nodiscard]] Result<> pass_line();
+  void leave_line();
+
   static constexpr std::uint64_t kUnspoiled = UINT64_MAX;
 
   Database::Parts& database;
@@ -49,9 +68,13 @@ class TransactionState {
 
   bool looked = false;  // See Transaction::take_look().
   bool open = false;
-  std::uint64_t writes_for_id = 0;  // By Transaction::claim_id().
-  Isolation isolation = Isolation::kReadCommitted;
-  std::optional<Snapshot::View> first_view;  // REPEATABLE READ's, and held.
+  std::uint64_t writes_for_id = 0;                  // By Transaction::claim_id().
+  Isolation isolation = Isolation::kReadCommitted;  // Never kSerializable, which `reads` stands for.
+  std::shared_ptr<ReadSet> reads;
+  ReadJudge* judge = nullptr;
+  std::shared_ptr<CommitLine::Place> place;
+  std::optional<Snapshot::View>
+      first_view;  // Held. After a move, it keeps the versions that the check needs.
   std::vector<Lsn> held_positions;
 
   LaneWriter lane;

@@ -76,6 +76,7 @@ class PartialUndo {
       rest = rest.subspan(some.size());
       if (some.size() == kRowsAtOnce && Transaction::prefetching_pays()) read_leaves_ahead(some);
       for (const auto& [row, at] : some) {
+        if (state_.reads) state_.note_given_up(row.tree, row.key);
         const auto left = TRY(remover_.undo(row.tree, row.key, state_.lane.id(), keep_, &row, at));
         if (!left || left->writer != state_.lane.id()) primary_.waypoints.forget(row.tree, row.key);
       }
@@ -213,6 +214,8 @@ Lsn TransactionState::log_commit() {
 void TransactionState::end(Lsn commit_or_aborted) {
   if (notes.in_use()) notes.end(commit_or_aborted != RecentCommits::kAborted);
   noted_tree = {};
+  leave_line();
+  reads.reset();
   if (!shared_rows.empty()) database.primary.load()->shared_rows.release(shared_rows, 0);
   if (lane.started()) {
     Lane& given_up = lane.lane();
@@ -252,10 +255,16 @@ Transaction::~Transaction() {
 void Transaction::begin(Isolation isolation) {
   CHECK(!state_->open);
   state_->open = true;
-  state_->isolation = isolation;
+  set_isolation(isolation);
 }
 
-void Transaction::set_isolation(Isolation isolation) { state_->isolation = isolation; }
+void Transaction::set_isolation(Isolation isolation) {
+  const bool is_serializable = isolation == Isolation::kSerializable;
+  state_->isolation = is_serializable ? Isolation::kRepeatableRead : isolation;
+  if (is_serializable != static_cast<bool>(state_->reads))
+    state_->reads = is_serializable ? std::make_shared<ReadSet>() : nullptr;
+}
+
 bool Transaction::open() const { return state_->open; }
 Lsn Transaction::dependency() const { return state_->reader.dependency; }
 bool Transaction::take_look() { return std::exchange(state_->looked, false); }
@@ -275,6 +284,7 @@ Result<Lsn> Transaction::commit() {
     return fail(ErrorCode::kConflict,
                 "the transaction was rolled back, because one of its writes failed halfway");
   }
+  TRY(prepare_commit());
   // To the holder of an advisory lock, a commit says that the lock has lasted.
   if (!state.waiter.transaction_advisory.empty() || !state.waiter.session_advisory.empty())
     state.looked = true;
@@ -303,6 +313,7 @@ Savepoint Transaction::savepoint() const { return state_->savepoint(); }
 Result<> Transaction::rollback_to(const Savepoint& savepoint) {
   TRY(state_->undo_since(savepoint));
   if (state_->shared_rows.size() > savepoint.shared_rows) {
+    if (state_->reads) state_->reads->note_key_locks_released();
     TRY(state_->primary())->shared_rows.release(state_->shared_rows, savepoint.shared_rows);
     ++state_->lane.lane().releases;
     state_->database.waits.rows_released(state_->lane.lane());

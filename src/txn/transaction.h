@@ -22,7 +22,29 @@
 
 namespace tideline::txn {
 
-enum class Isolation : std::uint8_t { kReadCommitted, kRepeatableRead };
+// kSerializable is kRepeatableRead until move_to_present(), and then kReadCommitted. It commits a write only
+// if all that it has read through snapshot() is still true (X13).
+enum class Isolation : std::uint8_t { kReadCommitted, kRepeatableRead, kSerializable };
+
+// The parts of a value that a reader uses. A change to the others leaves its read true.
+using Columns = std::uint64_t;
+inline constexpr Columns kNoColumns = 0;
+inline constexpr Columns kAllColumns = UINT64_MAX;
+constexpr Columns column_bit(std::size_t column) { return Columns{1} << column % 64; }
+
+// What the check of reads asks of whoever knows their meaning.
+class ReadJudge {
+ public:
+  virtual bool are_alike(TreeId tree, Columns columns, ByteView one, ByteView other) = 0;
+  // Reads of the catalog's trees are not recorded. kConflict if what was taken from them has changed.
+  virtual Result<> check_definitions() = 0;
+  virtual std::string place_of(TreeId tree) = 0;  // The end of a message.
+
+  ReadJudge() = default;
+  ReadJudge(const ReadJudge&) = delete;
+  ReadJudge& operator=(const ReadJudge&) = delete;
+  virtual ~ReadJudge() = default;
+};
 
 // kKeys leaves Row::value empty, and so never reads a large value.
 enum class Fetch : std::uint8_t { kValues, kKeys };
@@ -149,6 +171,7 @@ class Snapshot {
     std::uint64_t catalog_version = 0;
     Lsn decided_at = Lsn::max();    // If `decided` is that of an earlier position.
     bool may_be_overtaken = false;  // Taken on a standby, whose clean-up is another node's.
+    bool records_reads = false;
 
     // The horizon must not pass this.
     [[nodiscard]] Lsn oldest() const { return std::min(position, decided_at); }
@@ -208,15 +231,26 @@ class Transaction {
   void set_isolation(Isolation isolation);  // Before the first snapshot().
   [[nodiscard]] bool open() const;
   // Logs the commit, if anything was written, and releases all locks without waiting for it to be
-  // saved. Gives dependency(). Fails, having rolled back, only after a failed rollback_to().
+  // saved. Gives dependency(). Fails, having rolled back, after a failed rollback_to() or as the next does.
   [[nodiscard]] Result<Lsn> commit();
   // The record of this transaction's commit will also store these bytes in a page of Receipts (receipts.h).
   // They must stay as they are until it ends.
   [[nodiscard]] Result<> commit_with_receipt(PageNumber page, ByteView receipt);
+  // The part of commit() that may wait for other commits, for a caller that takes a mutex around the rest.
+  // Nothing may be written afterwards. Fails, having rolled back, with kConflict or as check_interrupt()
+  // does.
+  [[nodiscard]] Result<> prepare_commit();
   void rollback();  // Takes constant time. Harmless when nothing is open.
   [[nodiscard]] Savepoint savepoint() const;
   // Undoes later writes and releases later locks. The savepoint stays usable; later ones do not.
   [[nodiscard]] Result<> rollback_to(const Savepoint& savepoint);
+
+  // These three are for kSerializable. The judge must outlive its use.
+  void judge_reads_by(ReadJudge& judge);
+  // Before the first write or lock takes its snapshot, so that it queues for busy rows. It checks the reads.
+  [[nodiscard]] Result<> move_to_present();
+  // kConflict if it has moved, and its reads are not all true of the present.
+  [[nodiscard]] Result<> check_reads();
 
   // The newest commit or sequence range that this session has seen or made. Nothing derived from
   // it may leave the server until this position is saved (I7). It never falls.
@@ -234,6 +268,7 @@ class Transaction {
   [[nodiscard]] Result<Snapshot> snapshot();
   // As of now under either isolation: for the catalog and for building an index. A snapshot older
   // than an index sees none of its entries, so use an index only if the snapshot sees its catalog row.
+  // Reads through it are not recorded, unless it is shared.
   [[nodiscard]] Result<Snapshot> latest_snapshot();
   // Makes another transaction's snapshot, which must live through the call, the first of this one. Only under
   // REPEATABLE READ, and before any snapshot().
@@ -254,7 +289,7 @@ class Transaction {
 
   // False when absent. `key` may be the row's own.
   [[nodiscard]] Result<bool> get(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row,
-                                 Fetch fetch = Fetch::kValues);
+                                 Fetch fetch = Fetch::kValues, Columns used = kAllColumns);
   // Whether a later write, committed or not, gave the row that the snapshot sees another key.
   [[nodiscard]] Result<bool> was_moved_since(const Snapshot& snapshot, TreeId tree, const Row& seen);
   // How often it was updated since, committed or not, before anyone erased it. Nothing if that cannot be
@@ -264,7 +299,7 @@ class Transaction {
   // Gives the rows of these keys that exist, in that order, and waits for the disk less than get() would.
   // It holds them all in memory, except for large values.
   [[nodiscard]] Result<Cursor> get_many(const Snapshot& snapshot, TreeId tree, std::span<const ByteView> keys,
-                                        Fetch fetch = Fetch::kValues);
+                                        Fetch fetch = Fetch::kValues, Columns used = kAllColumns);
   // Only bring the keys' leaves into memory, all at once. They need no snapshot, and the tree may have been
   // dropped.
   // The real key begins with `known_bytes` of this one.
@@ -274,13 +309,15 @@ class Transaction {
   [[nodiscard]] static bool prefetching_pays();
   // Copies the range. The snapshot must outlive the cursor's use.
   [[nodiscard]] Cursor scan(const Snapshot& snapshot, TreeId tree, KeyRange range = {},
-                            Direction direction = Direction::kForward, Fetch fetch = Fetch::kValues);
+                            Direction direction = Direction::kForward, Fetch fetch = Fetch::kValues,
+                            Columns used = kAllColumns);
   // For splitting a scan: a key that lies about so many leaves further on, if there is one.
   [[nodiscard]] Result<std::optional<Bytes>> key_after(TreeId tree, ByteView key, std::size_t leaves);
 
   // Waits for any writer of the key, but not for a mere lock(). False if the key is taken, whether or
   // not the snapshot sees that; `existing` then gets the newest version. REPEATABLE READ fails with
-  // kConflict if the key is free but the snapshot still sees a row there.
+  // kConflict if the key is free but the snapshot still sees a row there. Of `existing`, only that it exists
+  // counts as read, so lock it before its value is used.
   [[nodiscard]] Result<bool> insert(const Snapshot& snapshot, TreeId tree, ByteView key, ByteView value,
                                     Row* existing = nullptr);
   // The same without the wait.
@@ -290,6 +327,7 @@ class Transaction {
   [[nodiscard]] Result<bool> get_newest(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row);
   // These wait for any writer of the row, and act if `row` is still its newest version. They go
   // straight to the leaf that the row was read from. After lock() the row can be passed on to the others.
+  // After Outcome::kChanged, the caller must drop all that it took from the earlier version.
   [[nodiscard]] Result<Outcome> update(const Snapshot& snapshot, TreeId tree, Row& row, ByteView value,
                                        RowLock mode = RowLock::kNoKeyUpdate);
   // kKeyShare neither waits for nor reports an update that keeps the keys, and leaves `row` as it was.

@@ -263,6 +263,7 @@ Result<> RowWriter::report_existing(Newest& newest, ByteView key, Row* existing)
   if (existing != nullptr) {
     existing->key = existing->key_storage.assign(key);
     existing->keys_only = false;
+    existing->read = 0;
     existing->may_be_locked = newest.header.has(RowHeader::kLockOnly) &&
                               primary_->lanes->of(newest.header.writer).active.load() == newest.header.writer;
     TRY(hand_back(newest, *existing));
@@ -410,11 +411,15 @@ Result<Outcome> replace_once(TransactionState& state, const Snapshot& snapshot, 
                              NewVersion version, RowLock mode, Holder if_held = Holder::kAwait) {
   if (mode == RowLock::kUpdate && version.operation != Operation::kErase)
     version.flags |= RowHeader::kKeysLocked;
+  std::optional<TransactionState::Attempt> attempt;
+  if (state.records(snapshot.view(), tree)) attempt = {Bytes(row.key), state.reader.own.writes, mode};
   RowWriter writer(state, snapshot, tree);
-  return writer.run(version, Outcome::kDone, [&] {
+  Result<Outcome> outcome = writer.run(version, Outcome::kDone, [&] {
     return mode == RowLock::kKeyShare ? writer.share_keys(row, version, if_held)
                                       : writer.replace(row, version, mode, if_held);
   });
+  if (attempt && outcome) state.note_outcome(snapshot.view(), tree, *attempt, row, *outcome);
+  return outcome;
 }
 
 constexpr NewVersion kLock{.flags = RowHeader::kLockOnly};
@@ -433,7 +438,11 @@ Result<Insertion> insert_row(TransactionState& state, const Snapshot& snapshot, 
   TRY(check_key(key));
   NewVersion version{.operation = Operation::kInsert, .value = value};
   RowWriter writer(state, snapshot, tree);
-  return writer.run(version, Insertion::kDone, [&] { return writer.insert(key, version, existing, holder); });
+  const Insertion insertion = TRY(
+      writer.run(version, Insertion::kDone, [&] { return writer.insert(key, version, existing, holder); }));
+  if (insertion == Insertion::kTaken && state.records(snapshot.view(), tree))
+    state.note_key_met(snapshot.view(), tree, key);
+  return insertion;
 }
 
 }  // namespace
@@ -451,7 +460,10 @@ Result<Insertion> Transaction::try_insert(const Snapshot& snapshot, TreeId tree,
 Result<bool> Transaction::get_newest(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row) {
   NewVersion none;
   RowWriter writer(*state_, snapshot, tree);
-  return writer.run(none, true, [&] { return writer.get_newest(key, row); });
+  const bool is_found = TRY(writer.run(none, true, [&] { return writer.get_newest(key, row); }));
+  if (state_->records(snapshot.view(), tree))
+    state_->note_key_met(snapshot.view(), tree, is_found ? row.key : key);
+  return is_found;
 }
 
 Result<Outcome> Transaction::update(const Snapshot& snapshot, TreeId tree, Row& row, ByteView value,

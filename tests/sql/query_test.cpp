@@ -112,7 +112,8 @@ TEST_F(QueryTest, RefusesWhatItLacksByName) {
            {"CREATE VIEW v AS SELECT 1 WITH CHECK OPTION", "WITH CHECK OPTION"},
            {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "PARTITION BY"},
            {"CREATE TABLE t (a int, UNIQUE (a) DEFERRABLE)", "DEFERRABLE"},
-           {"BEGIN ISOLATION LEVEL SERIALIZABLE", "SERIALIZABLE"},
+           {"PREPARE TRANSACTION 'p'", "two-phase commit"},
+           {"COMMIT PREPARED 'p'", "two-phase commit"},
            {"SET work_mem = '1GB'", "work_mem"},
            {"SET synchronous_commit = off", "synchronous_commit"},
        }) {

@@ -41,6 +41,7 @@ RowDecoder::RowDecoder(const Table& table, const std::vector<bool>& wanted) : ta
     const auto column = static_cast<std::uint16_t>(i);
     if (wanted[column] && !table.in_key(column)) stored_.push_back(column);
   }
+  for (const std::uint16_t column : stored_) used_ |= txn::column_bit(column);
 }
 
 void IndexEntry::build(const Index& index, EvalContext& context, ByteView row_key) {

@@ -44,6 +44,7 @@ class RowDecoder {
 
   [[nodiscard]] const Table& table() const { return *table_; }
   [[nodiscard]] txn::Fetch fetch() const { return stored_.empty() ? txn::Fetch::kKeys : txn::Fetch::kValues; }
+  [[nodiscard]] txn::Columns used() const { return used_; }
   void decode(const txn::Row& stored, Value* row, Arena& arena) const {
     key_.decode(stored.key, row, arena);
     if (!stored_.empty()) table_->codec.decode(stored.value, stored_, {row, table_->columns.size()});
@@ -53,6 +54,7 @@ class RowDecoder {
   const Table* table_;
   KeyDecoder key_;
   std::vector<std::uint16_t> stored_;
+  txn::Columns used_ = txn::kNoColumns;
 };
 
 // Under the default settings, whatever the session's.

@@ -30,7 +30,7 @@ void create_extension(SchemaChange& change, const PgQuery__CreateExtensionStmt& 
 template <class Statement>
 std::string run(Runtime& runtime, std::string tag, void (*action)(SchemaChange&, const Statement&),
                 const Statement* statement) {
-  runtime.require_writable(tag);
+  runtime.prepare_to_write(tag);
   SchemaChange::run(runtime, [&](SchemaChange& change) {
     change.is_drop = tag.starts_with("DROP ");
     action(change, *statement);
@@ -143,7 +143,7 @@ std::string run_concurrent_ddl(Runtime& runtime, const Node& node, const Transac
   if (NODE_IS(node, DROP_STMT) || NODE_IS(node, ALTER_TABLE_STMT)) return run_ddl(runtime, node);
   const bool creates = NODE_IS(node, INDEX_STMT);
   const std::string_view tag = creates ? "CREATE INDEX" : "REINDEX";
-  runtime.require_writable(tag);
+  runtime.prepare_to_write(tag);
   std::optional<IndexBuild> build;
   SchemaChange::run(runtime, [&](SchemaChange& change) {
     change.lock_gently();
@@ -158,6 +158,7 @@ void lock_tables(Runtime& runtime, const PgQuery__LockStmt& statement) {
   refuse_other_fields(statement.base, {"relations", "mode"});
   if (statement.mode != kAccessShare && (runtime.in_recovery() || runtime.reads_past()))
     runtime.require_writable("LOCK TABLE");
+  if (statement.mode != kAccessShare) runtime.move_to_present();
   if (runtime.reads_past()) (void)runtime.take_snapshot();
   SchemaChange::run_giving_way(runtime, [&](SchemaChange& change) {
     for (const Node* name : NODES(statement, relations)) lock_named(change, *name->range_var, statement.mode);

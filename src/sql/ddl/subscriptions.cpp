@@ -340,7 +340,7 @@ bool is_about_subscription(const Node& statement) {
 std::string run_subscription_statement(Runtime& runtime, const Node& statement, bool in_block,
                                        const std::function<void()>& commit) {
   std::string tag = tag_of_subscription_statement(statement);
-  runtime.require_writable(tag);
+  runtime.prepare_to_write(tag);
   Subscriber* subscriber = runtime.services.engine.subscriber();
   if (subscriber == nullptr) throw unsupported("a subscription outside a running node");
   SubscriptionStatement run(runtime, *subscriber, in_block, commit);

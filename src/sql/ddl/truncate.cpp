@@ -145,7 +145,7 @@ void give_empty_trees(SchemaChange& change, Table& table) {
 
 // A schema change may be undone and made again, so no trigger fires inside one.
 void truncate_tables(Runtime& runtime, const PgQuery__TruncateStmt& statement) {
-  runtime.require_writable("TRUNCATE TABLE");
+  runtime.prepare_to_write("TRUNCATE TABLE");
   if (runtime.is_replica() && runtime.trigger_depth == 0 && runtime.events.has_deferrable_triggers())
     fire_deferred_triggers(runtime, statement);
   std::vector<Oid> tables;

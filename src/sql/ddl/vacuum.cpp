@@ -109,7 +109,7 @@ void vacuum(Runtime& runtime, const PgQuery__VacuumStmt& statement, const Transa
       runtime.notice(kSuccess, "nothing to do: clean-up is continuous, and no statistics are kept");
     return;
   }
-  runtime.require_writable("VACUUM FULL");
+  runtime.prepare_to_write("VACUUM FULL");
   // One transaction for each, so that only one table is held at a time.
   for (const Oid table : tables) {
     control.commit_and_begin();

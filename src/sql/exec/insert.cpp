@@ -178,7 +178,8 @@ class Insert final : public Operator {
       }
       // The update must be judged and computed on what the row's holder leaves.
       const bool fires = writer().fires_before_row(Trigger::kUpdate);
-      const bool may_wait = existing_.may_be_locked || writer().update_lock() == txn::RowLock::kUpdate;
+      const bool may_wait = existing_.may_be_locked || runtime().mode.serializable() ||
+                            writer().update_lock() == txn::RowLock::kUpdate;
       if (action.updates && (may_wait || fires) && !lock_existing()) continue;
       if (existing_.committed_since_snapshot && runtime().mode.repeatable()) {
         throw SqlError(sqlstate::kSerializationFailure,

@@ -205,6 +205,7 @@ void Notifier::commit() {
     if (Action{entry[0]} == Action::kNotify) sent->messages.emplace_back(parts_of(entry));
     overflowed = overflowed || Action{entry[0]} == Action::kOverflow;
   }
+  must(runtime_.transaction.prepare_commit());  // It may wait for one that needs the mutex.
   {
     const MutexLock in_order(exchange_.commit_order_);
     sent->commit = must(runtime_.transaction.commit());

@@ -28,6 +28,12 @@ SqlError newer_child() {
   return {sqlstate::kSerializationFailure, "could not serialize access due to concurrent update"};
 }
 
+// SERIALIZABLE records only the reads of the second.
+txn::Snapshot snapshot_of_now(Runtime& runtime) {
+  return must(runtime.mode.repeatable() ? runtime.transaction.latest_snapshot()
+                                        : runtime.transaction.snapshot());
+}
+
 bool breaks_match_full(const ForeignKey& key, std::span<const Value> values) {
   return key.match_full && !std::ranges::all_of(values, &Value::is_null);
 }
@@ -204,7 +210,7 @@ bool Reference::find_parent(const txn::Snapshot& snapshot) {
     return must(transaction_.get(snapshot, parent_decoder_.table().tree, wanted_, found_, txn::Fetch::kKeys));
   return must(transaction_.get(snapshot, index->tree, wanted_, entry_)) &&
          must(transaction_.get(snapshot, parent_decoder_.table().tree, row_key_of(parent_index_, entry_),
-                               found_, parent_decoder_.fetch()));
+                               found_, parent_decoder_.fetch(), parent_decoder_.used()));
 }
 
 bool Reference::lock_parent(const txn::Snapshot& snapshot) {
@@ -225,7 +231,8 @@ bool Reference::lock_parent(const txn::Snapshot& snapshot) {
 
 bool Reference::child_still_has(ByteView row_key, Values values, const txn::Snapshot& snapshot) {
   child_decoder_.turn_to(*execution_.catalog->tables.at(written_), child_marks_);
-  if (!must(transaction_.get(snapshot, child_decoder_.table().tree, row_key, found_, child_decoder_.fetch())))
+  if (!must(transaction_.get(snapshot, child_decoder_.table().tree, row_key, found_, child_decoder_.fetch(),
+                             child_decoder_.used())))
     return false;
   const Values now = take_columns(found_, child_decoder_, key_.columns);
   for (std::size_t i = 0; i < now.size(); ++i) {
@@ -274,7 +281,7 @@ void Reference::forbid_children(Values of_parent, KeyAction action, const txn::S
       (changes_children(action) ? lock_parent(must(transaction_.snapshot())) : lock_parent(snapshot)))
     return;
   const bool outdated = runtime_.mode.repeatable() || changes_children(action);
-  const txn::Snapshot newer = outdated ? must(transaction_.latest_snapshot()) : txn::Snapshot();
+  const txn::Snapshot newer = outdated ? snapshot_of_now(runtime_) : txn::Snapshot();
   if (runtime_.mode.repeatable()) runtime_.require_unchanged(*execution_.catalog, child_);  // As of `newer`.
   const txn::Snapshot& latest = outdated ? newer : snapshot;
   for_each_child(of_parent, latest, [&](txn::Row& row) {
@@ -322,7 +329,7 @@ bool Reference::change_children(const QueuedEvent& event, KeyAction action, Valu
     writers.release_buffers();
   };
   const std::unique_ptr<Execution, decltype(let_go)> held(&execution_, let_go);
-  execution_.snapshot = must(transaction_.latest_snapshot());
+  execution_.snapshot = snapshot_of_now(runtime_);
   // In PostgreSQL an action is itself a trigger, which runs as the owner of the table that has the key.
   const Override deeper(runtime_.trigger_depth, runtime_.trigger_depth + 1);
   const Override as_owner(runtime_.user_oid, declarer_.owner);

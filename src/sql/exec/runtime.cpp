@@ -9,6 +9,7 @@
 #include "sql/catalog/view.h"
 #include "sql/exec/archive_wait.h"
 #include "sql/exec/execution.h"
+#include "sql/exec/serial_reads.h"
 #include "sql/exec/statement_runner.h"
 #include "sql/exec/subquery.h"
 #include "sql/moment.h"
@@ -347,6 +348,24 @@ void Runtime::require_writable(std::string_view action) const {
                                     : "This node is a standby. Connect to the primary to write.");
 }
 
+void Runtime::move_to_present() {
+  if (!mode.serializable() || mode.has_moved || is_read_only()) return;
+  must(transaction.move_to_present());
+  mode.has_moved = true;
+  serial_reads->note_committed_catalog();
+}
+
+void Runtime::apply_isolation() {
+  // A savepoint's end may make it writable again.
+  const bool never_writes = mode.read_only && !mode.in_savepoint;
+  if (!mode.serializable() || never_writes) {
+    return transaction.set_isolation(mode.repeatable() ? txn::Isolation::kRepeatableRead
+                                                       : txn::Isolation::kReadCommitted);
+  }
+  if (!serial_reads) transaction.judge_reads_by(*(serial_reads = std::make_shared<SerialReads>(*this)));
+  transaction.set_isolation(txn::Isolation::kSerializable);
+}
+
 void Runtime::check_conversion() const {
   if (killed_.stop_requested()) throw terminated();
   must(transaction.check_interrupt());
@@ -516,7 +535,7 @@ void Runtime::set(std::string_view name, std::optional<std::string_view> value, 
     return settings.set(key, value, local);
   if (!value) throw SqlError(sqlstate::kFeatureNotSupported, "parameter \"{}\" cannot be reset", key);
   const auto require_fresh = [&](std::string_view what) {
-    if (!mode.has_queried && !mode.in_savepoint) return;
+    if (!mode.has_queried && !mode.in_savepoint && !mode.has_moved) return;
     throw SqlError(sqlstate::kActiveTransaction, "{} must be set before any query or savepoint", what);
   };
   if (key == "transaction_isolation") {
@@ -524,8 +543,7 @@ void Runtime::set(std::string_view name, std::optional<std::string_view> value, 
     if (level == mode.isolation) return;
     require_fresh("the transaction's isolation level");
     mode.isolation = level;
-    transaction.set_isolation(mode.repeatable() ? txn::Isolation::kRepeatableRead
-                                                : txn::Isolation::kReadCommitted);
+    apply_isolation();
   } else if (key == "transaction_read_only") {
     const bool read_only = parse_flag(key, *value);
     if (!read_only && mode.read_only) require_fresh("the transaction's read-write mode");
@@ -534,6 +552,7 @@ void Runtime::set(std::string_view name, std::optional<std::string_view> value, 
                      "cannot set transaction read-write mode during recovery");
     }
     mode.read_only = read_only;
+    if (!mode.has_queried && !mode.has_moved && mode.serializable()) apply_isolation();
   } else {
     require_fresh("DEFERRABLE");
     mode.deferrable = parse_flag(key, *value);  // As in PostgreSQL, it matters only to SERIALIZABLE.

@@ -24,6 +24,7 @@ namespace tideline::sql {
 class Engine;
 class Exchange;
 class Notifier;
+class SerialReads;
 class StatementRunner;
 class StatementTotals;
 struct SystemView;
@@ -70,6 +71,7 @@ struct TransactionMode {
   bool has_queried = false;
   bool in_savepoint = false;
   bool is_explicit = false;
+  bool has_moved = false;               // See Runtime::move_to_present().
   bool has_outwaited_snapshot = false;  // Its snapshot lacks what tideline_await_lsn() waited for.
   // Under REPEATABLE READ, an index that the transaction built holds rows newer than its snapshot.
   bool built_index = false;
@@ -77,7 +79,11 @@ struct TransactionMode {
   std::map<TreeId, std::uint64_t> loaded_trees;  // Each with the number of writes that came before its rows.
   std::string as_of;                             // The moment that it has gone back to, if any.
 
-  [[nodiscard]] bool repeatable() const { return isolation == IsolationLevel::kRepeatableRead; }
+  [[nodiscard]] bool serializable() const { return isolation == IsolationLevel::kSerializable; }
+  // Whether statements have the transaction's first snapshot.
+  [[nodiscard]] bool repeatable() const {
+    return isolation == IsolationLevel::kRepeatableRead || (serializable() && !has_moved);
+  }
   [[nodiscard]] bool in_past() const { return !as_of.empty(); }
 };
 
@@ -218,6 +224,16 @@ class Runtime final : public Environment {
   // Throws 55006 if the session has a cursor or queued events on it.
   void require_unused(const Table& table, std::string_view action);
   void require_writable(std::string_view action) const;
+  // The same before a statement that writes or locks takes its snapshot. It also does the next.
+  void prepare_to_write(std::string_view action) {
+    require_writable(action);
+    move_to_present();
+  }
+  // From here on a SERIALIZABLE transaction runs as READ COMMITTED, and so queues for busy rows. Throws
+  // 40001.
+  void move_to_present();
+  // After `mode` has changed, before the first query.
+  void apply_isolation();
   [[nodiscard]] bool is_read_only() const { return mode.read_only || reads_past(); }
   // Or will, from its first query on.
   [[nodiscard]] bool reads_past() const { return mode.in_past() || !settings.effects().as_of.empty(); }
@@ -310,7 +326,8 @@ class Runtime final : public Environment {
   Settings settings;
   EventQueue events{*this};
   DrawnNumbers drawn_numbers;
-  std::shared_ptr<Notifier> notifier;  // Once it has needed one.
+  std::shared_ptr<Notifier> notifier;         // Once it has needed one.
+  std::shared_ptr<SerialReads> serial_reads;  // Likewise.
   Oid temporary_schema = 0;  // Once it has needed one. A rollback or DISCARD may have removed it since.
   std::function<bool(Oid table, txn::LockMode least)> has_cursor_on;
   std::function<std::vector<ListedCursor>()> list_cursors;

@@ -56,7 +56,8 @@ OperatorPtr TableScan::copy(Copying& copying) const {
 
 void TableScan::open_cursor(txn::KeyRange range) {
   if (cursor_memory_.bytes() == 0) cursor_memory_.resize(kCursorBytes);
-  cursor_ = execution().transaction().scan(execution().snapshot, tree_, range, path_.direction, entry_fetch_);
+  cursor_ = execution().transaction().scan(execution().snapshot, tree_, range, path_.direction, entry_fetch_,
+                                           used_of_entry());
 }
 
 bool TableScan::hands_over(ByteView next_key) {
@@ -131,7 +132,7 @@ txn::Row* TableScan::next_entry() {
     } else if (std::exchange(key_pending_, false)) {
       tick();
       if (must(execution().transaction().get(execution().snapshot, tree_, ranges_.from(), entry_,
-                                             entry_fetch_)))
+                                             entry_fetch_, used_of_entry())))
         return &entry_;
     }
   } while (has_more_ranges_ && (has_more_ranges_ = open_next_range()));
@@ -157,8 +158,8 @@ void TableScan::read_entries_ahead() {
     keys_ahead_.push_back(ahead_arena_.copy(*key));
   }
   if (keys_ahead_.size() > 1)
-    rows_ahead_ =
-        must(execution().transaction().get_many(execution().snapshot, table().tree, keys_ahead_, row_fetch_));
+    rows_ahead_ = must(execution().transaction().get_many(execution().snapshot, table().tree, keys_ahead_,
+                                                          row_fetch_, decoder_.used()));
 }
 
 bool TableScan::read_row_of_entry() {
@@ -170,7 +171,8 @@ bool TableScan::read_row_of_entry() {
     if (row_ != nullptr && row_->key == key) return true;
   } else {
     row_ = &fetched_;
-    if (must(execution().transaction().get(execution().snapshot, table().tree, key, fetched_, row_fetch_)))
+    if (must(execution().transaction().get(execution().snapshot, table().tree, key, fetched_, row_fetch_,
+                                           decoder_.used())))
       return true;
   }
   throw damaged_index(*path_.index);

@@ -65,6 +65,7 @@ class TableScan final : public Operator {
 
  private:
   std::optional<Bytes> first_key(txn::KeyRange range);
+  [[nodiscard]] txn::Columns used_of_entry() const { return secondary_ ? txn::kAllColumns : decoder_.used(); }
   void open_table();
   bool open_next_leaf();
   bool open_next_range();

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/exec/notifications.h"
+#include "sql/exec/serial_reads.h"
 #include "sql/exec/statement_totals.h"
 #include "sql/replication_slots.h"
 #include "sql/session/parameter.h"
@@ -77,7 +78,7 @@ auto Connection::guarded(Body body) -> Outcome<decltype(body())> {
   } catch (const ResultChanged& error) {
     return std::unexpected(handle_failure(error, ResultChanged::kRoutine));
   } catch (const SqlError& error) {
-    return std::unexpected(handle_failure(error));
+    return std::unexpected(handle_failure(conflict_behind(runtime_, error).value_or(error)));
   } catch (const std::bad_alloc&) {
     return std::unexpected(handle_failure({sqlstate::kOutOfMemory, "out of memory"}));
   } catch (const std::exception& error) {

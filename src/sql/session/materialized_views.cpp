@@ -68,7 +68,7 @@ void check_concurrent_refresh(const Table& table, const PgQuery__RefreshMatViewS
 
 std::string create_materialized_view(Runtime& runtime, const PgQuery__CreateTableAsStmt& statement) {
   const std::string tag = "CREATE MATERIALIZED VIEW";
-  runtime.require_writable(tag);
+  runtime.prepare_to_write(tag);
   Oid oid = 0;
   SchemaChange::run(runtime, [&](SchemaChange& change) {
     const Override busy(runtime.frame().bars_writes, true);
@@ -81,7 +81,7 @@ std::string create_materialized_view(Runtime& runtime, const PgQuery__CreateTabl
 
 std::string refresh_materialized_view(Runtime& runtime, const PgQuery__RefreshMatViewStmt& statement) {
   std::string tag = "REFRESH MATERIALIZED VIEW";
-  runtime.require_writable(tag);
+  runtime.prepare_to_write(tag);
   Oid oid = 0;
   SchemaChange::run(runtime, [&](SchemaChange& change) {
     Table table =

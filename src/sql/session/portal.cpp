@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/partitions.h"
+#include "sql/exec/serial_reads.h"
 
 namespace tideline::sql {
 namespace {
@@ -70,7 +71,7 @@ void Portal::lock_and_take_snapshot() {
   for (bool fresh = false;; plan_ = prepared->plan(runtime_, parameters.data()), fresh = true) {
     if (plan_) {
       const Execution& execution = plan_->execution;
-      if (!execution.write_action.empty()) runtime_.require_writable(execution.write_action);
+      if (!execution.write_action.empty()) runtime_.prepare_to_write(execution.write_action);
       take_locks(plan_->locks, runtime_);
     }
     txn::Snapshot snapshot = runtime_.take_snapshot();
@@ -79,6 +80,8 @@ void Portal::lock_and_take_snapshot() {
       break;
     }
   }
+  if (runtime_.serial_reads && runtime_.mode.serializable())
+    runtime_.serial_reads->note_definitions(plan_->execution);
   require_writable_as_seen(plan_->locks, *plan_->execution.catalog, runtime_);
   if (plan_->newer_rights && (!NODE_IS(*prepared->node, INSERT_STMT) || plan_->execution.has_inner_writes))
     require_none_attached(*plan_);

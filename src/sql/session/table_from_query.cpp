@@ -69,7 +69,7 @@ Oid TableFromQuery::create(Runtime& runtime, std::span<const OutputColumn> colum
 // The query begins first, since the new table's name may hide one that it reads.
 std::string TableFromQuery::run(Runtime& runtime, const Portal& portal) const {
   std::string tag = "CREATE TABLE AS";
-  runtime.require_writable(tag);
+  runtime.prepare_to_write(tag);
   if (!is_wanted(runtime)) return tag;
 
   Portal rows(runtime);

@@ -2,6 +2,7 @@
 #include "sql/ddl/temporary.h"
 #include "sql/exec/archive_wait.h"
 #include "sql/exec/notifications.h"
+#include "sql/exec/serial_reads.h"
 #include "sql/exec/statement_runner.h"
 #include "sql/moving.h"
 
@@ -11,8 +12,8 @@ void TransactionBlock::begin() {
   const Settings::Effects& defaults = runtime_.settings.effects();
   runtime_.mode = {.isolation = defaults.default_isolation,
                    .read_only = defaults.default_read_only || runtime_.in_recovery()};
-  runtime_.transaction.begin(runtime_.mode.repeatable() ? txn::Isolation::kRepeatableRead
-                                                        : txn::Isolation::kReadCommitted);
+  runtime_.transaction.begin();
+  if (runtime_.mode.repeatable()) runtime_.apply_isolation();
   runtime_.transaction_time = timestamp_of(wall_now());
   started_at_ = now();
   has_run_statement_ = false;
@@ -54,6 +55,7 @@ void TransactionBlock::commit_writes() {
   notifies ? runtime_.notifier->commit() : void(must(runtime_.transaction.commit()));
   if (relay != nullptr) relay->committed();
   runtime_.drawn_numbers.log(runtime_.services.database, runtime_.transaction);
+  if (runtime_.serial_reads) runtime_.serial_reads->end_transaction();
   portals_.committed();
   runtime_.settings.commit();
   gate_.transaction_ended(wrote);
@@ -67,6 +69,7 @@ void TransactionBlock::roll_back() noexcept {
   if (runtime_.notifier) runtime_.notifier->roll_back_to(0);
   runtime_.transaction.rollback();
   runtime_.drawn_numbers.log(runtime_.services.database, runtime_.transaction);
+  if (runtime_.serial_reads) runtime_.serial_reads->end_transaction();
   runtime_.settings.roll_back_to({});
   gate_.transaction_ended(false);
   state_ = State::kNone;
@@ -220,7 +223,9 @@ std::string_view TransactionBlock::run(const PgQuery__TransactionStmt& statement
       state_ = State::kExplicit;
       return "ROLLBACK";
     default:
-      throw unsupported("two-phase commit");
+      throw unsupported("two-phase commit")
+          .with_detail("A prepared transaction would hold the busiest account through two durable writes.")
+          .with_hint("Pay between shards through an outbox. See docs/between-shards.md.");
   }
 }
 

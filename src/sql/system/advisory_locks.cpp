@@ -19,6 +19,7 @@ Value lock(const Call& call) {
   Runtime& runtime = call.environment().session();
   // A lock here would keep nobody on the primary out, and would outlive a promotion.
   if (runtime.in_recovery()) runtime.require_writable(fmt::format("{}()", function_name(call.expr)));
+  runtime.move_to_present();  // So that later statements see the last holder's work.
   const bool waits = call.result_type() == kVoid;
   const bool for_session = !function_name(call.expr).contains("_xact_");
   const Result<bool> granted =
