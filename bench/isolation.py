@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Payments with a busy payee at each isolation level, beside PostgreSQL: their rate, and the attempts that fail."""
+"""The rate and the failed attempts of payments to a busy payee, at each isolation level."""
 
 import argparse
 import re
