@@ -3,6 +3,7 @@
 
 Real rows lie scattered among holes, and every page has a version. Each node takes a 500th of `--gib` on
 disk, and three times its rows. It needs the program `tree_ballast`, which is built on request.
+With `--edits-gb` it needs `pages_edit_ballast` too, and twice that much more disk for each node.
 """
 
 import argparse
@@ -51,6 +52,11 @@ class Sparse(Tideline):
         read = {key[0]: (count - before.get(key, 0)) // 10**6 for key, count in self.bytes_read().items()}
         print(json.dumps({"step": step, "seconds": seconds, "read_mb": read}), flush=True)
 
+    def run_on_each(self, program: str, *words: str) -> None:
+        jobs = [subprocess.Popen([program, str(self.dir / name), *words]) for name in self.names()]
+        if sum(job.wait() != 0 for job in jobs):
+            raise SystemExit(f"{program} failed.")
+
     def make(self) -> None:
         args = self.args
         self.up(lambda _: None)
@@ -60,13 +66,13 @@ class Sparse(Tideline):
             self.run("backup", "create", "--from", name, "--checkpoint-spread", "1ms")  # Writes every page.
         self.run("cluster", "down")
         sizes = [str(size) for size in (args.gib, args.pages, args.run)]
-        jobs = [subprocess.Popen(["tree_ballast", str(self.dir / name), *sizes]) for name in self.names()]
-        if sum(job.wait() != 0 for job in jobs):
-            raise SystemExit("tree_ballast failed.")
+        self.run_on_each("tree_ballast", *sizes)
         self.run("cluster", "up")
         keys = f"generate_series(1, {args.pages * ROWS_A_PAGE}) n"
         sql(self.conninfo(), f"INSERT INTO accounts SELECT n, 100, repeat(md5(n::text), 29) FROM {keys}")
         self.run("cluster", "down")
+        if args.edits_gb:
+            self.run_on_each("pages_edit_ballast", str(args.edits_gb))
 
     def diverge_and_kill(self, name: str) -> None:
         """Its cache is too small for a batch job that no standby hears of, so it writes those pages."""
@@ -92,6 +98,18 @@ class Sparse(Tideline):
         with self.measuring("start", running=False):
             self.run("cluster", "up")
             wait_until(lambda: len(self.serving()) == len(self.names()))
+        with self.measuring("first write"):
+            sql(self.conninfo(), "UPDATE accounts SET balance = 100 WHERE id = 2")
+        with self.measuring("a scan of all rows"):
+            sql(self.conninfo(), TOTAL)
+        if self.args.standbys > 0:
+            self.fail_over_and_rejoin()
+        rows = self.args.pages * ROWS_A_PAGE
+        for name in self.names():
+            if sql(self.conninfo(name), TOTAL) != f"{rows}|{100 * rows}":
+                raise SystemExit(f"{name} has other rows.")
+
+    def fail_over_and_rejoin(self) -> None:
         old = self.primary()
         with self.measuring("divergence and failover"):
             self.diverge_and_kill(old)
@@ -101,10 +119,6 @@ class Sparse(Tideline):
             self.restart(old)
             wait_until(lambda: old in self.serving())
         print(json.dumps(self.rejoin_detail(old)))
-        rows = self.args.pages * ROWS_A_PAGE
-        for name in self.names():
-            if sql(self.conninfo(name), TOTAL) != f"{rows}|{100 * rows}":
-                raise SystemExit(f"{name} has other rows.")
 
 
 def main() -> None:
@@ -115,6 +129,7 @@ def main() -> None:
     parser.add_argument("--run", type=int, default=8, help="of those that lie side by side, up to 31")
     parser.add_argument("--diverge-seconds", type=float, default=3)
     parser.add_argument("--cache-mb", type=int, default=256)
+    parser.add_argument("--edits-gb", type=float, default=0, help="pending edits; give twice the cache")
     parser.add_argument("--standbys", type=int, default=2)
     parser.add_argument("--set", action="append", default=[], metavar="SETTING=VALUE")
     parser.add_argument("--port", type=int, help="the first of 100")

@@ -31,6 +31,7 @@ class BasePages {
     if (share_.samples(id)) [[unlikely]]
       share_.note_use(id);
   }
+  [[nodiscard]] PackedShare& share() { return share_; }
   void fit_share() { packed_.set_limit(share_.bytes()); }
   [[nodiscard]] std::size_t packed_bytes() const { return packed_.memory(); }
   [[nodiscard]] std::uint64_t pages_unpacked() const { return pages_unpacked_; }

@@ -137,7 +137,6 @@ Result<> Checkpointer::write_everything(Lsn goal, const Pace& pace, const std::s
 }
 
 Result<> Checkpointer::step(const Takes& takes, const Pace& pace, const std::stop_token& stop) {
-  TRY(pending_.await_inherited());
   const Lsn goal = position_.settled().get();
   if (goal <= redo_.get()) return {};
   if (!log_.admit()) return write_everything(goal, pace, stop);  // What is left is the log's reserve (I12).

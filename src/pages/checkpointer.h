@@ -26,8 +26,11 @@ class Checkpointer {
   [[nodiscard]] Result<> mend_patches(PageRange range, const std::stop_token& stop);
   // Waits until replay may go on from `position`, and gives how far. No bound holds while steps fail.
   [[nodiscard]] Lsn admit_replay(Lsn position, const std::stop_token& stop) const;
-  // Ends the steps. One may be waiting for a standby.
-  void interrupt() { thread_.request_stop(); }
+  // Ends the steps. One may be waiting for a standby, or for the patch files.
+  void interrupt() {
+    thread_.request_stop();
+    patches_.interrupt();
+  }
   [[nodiscard]] const Watermark& redo() const { return redo_; }
   [[nodiscard]] std::uint64_t completed() const { return completed_; }
 

@@ -1,82 +1,96 @@
 #pragma once
 
-#include <algorithm>
 #include <atomic>
-#include <cmath>
 #include <cstdint>
+#include <functional>
 
 #include "pages/page.h"
 
 namespace tideline {
 
-// How much of the cache the pending edits may take from the frames. See journal/pending-edits.md.
-// Thread-safe.
+// How much of the cache the pending edits may take from the frames, and which way they leave. See
+// journal/pending-edits.md and journal/writing-in-order.md. Thread-safe.
 //
-// A primary lives by its frames, and leaves the edits a third of their most. A standby needs few, and takes
-// as much as makes a merge worth its transfers. One that is catching up takes all that it may, and merges
-// later.
+// The merger keeps them at a *mark*. A standby needs few frames, and raises that until a merge is worth its
+// transfers. One that is catching up takes all that it may. A primary moves it to where a byte spares as many
+// writes as it would spare reads in a frame.
 class EditBudget {
  public:
   enum class Role : std::uint8_t { kCatchingUp, kStandby, kPrimary };
+  // What others hold of the edits' memory at present.
+  using Others = std::function<std::size_t()>;
 
+  // Edits that came. Each chain that is begun ends in one write, and each other edit has spared one.
+  struct Inflow {
+    std::uint64_t bytes = 0;
+    std::uint64_t edits = 0;
+    std::uint64_t chains = 0;
+  };
+  // What merging some groups would do.
+  struct Merge {
+    std::size_t bytes = 0;
+    std::size_t pages = 0;  // Those with edits.
+    std::size_t cost = 0;   // In pages moved, with one more for each transfer.
+  };
+
+  // So many unchanged pages between two with edits are written too, since that spares a transfer.
+  static constexpr std::size_t kMostFilledPages = 2;
   // A page with this many bytes of edits is better off written.
   static constexpr std::size_t kMostPageBytes = kPageBytes / 2;
   // Likewise, for one that leaves a frame, since that write needs no read.
   static constexpr std::size_t kMostEvictedBytes = kPageBytes / 8;
 
-  explicit EditBudget(std::size_t most) : most_(most), step_(most / 64 + 1), merge_above_(highest_mark()) {}
+  EditBudget(std::size_t cache_bytes, std::size_t most, Others others);
 
   // Roles only follow each other in their order.
-  void assume(Role role, std::size_t memory) {
-    if (role <= role_) return;
-    role_ = role;
-    // A promoted standby merges what it has beyond a primary's share, since its writers need those frames.
-    merge_above_ =
-        role == Role::kPrimary ? most_ / 3 : std::min(std::max(memory + step_, most_ / 12), highest_mark());
-  }
+  void assume(Role role, std::size_t memory);
+  // Leaves room for edits that were stored before the cache opened.
+  void accept(std::size_t memory);
 
-  [[nodiscard]] std::size_t most() const { return most_; }
+  [[nodiscard]] std::size_t most() const;
   // The frames follow the edits' memory in steps of this size.
   [[nodiscard]] std::size_t step() const { return step_; }
-  [[nodiscard]] std::size_t merge_above() const { return merge_above_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t merge_above() const;
+  // Whether the merger must not give way to other work any more.
+  [[nodiscard]] bool is_pressing(std::size_t memory) const;
+  // Whether a primary may add edits of pages that it has not read.
+  [[nodiscard]] bool has_room(std::size_t memory) const { return memory < marks().top; }
 
   // A page with more is merged alone, since that frees more memory for each transfer than a group would.
   [[nodiscard]] std::size_t busy_bytes() const { return busy_bytes_.load(std::memory_order_relaxed); }
+  // The most that a page's edits may come to by shelving.
+  [[nodiscard]] std::size_t shelving_limit(std::size_t memory) const;
 
-  // Hears what the best groups hold for each page. False if they should rather be left to fill.
-  bool approve_merge(std::size_t page_bytes, std::size_t memory) {
-    if (role_ != Role::kStandby) return true;
-    const std::size_t mark = merge_above();
-    // Four times the usual, or twice where that is much. See journal/taking-log-in.md.
-    const std::size_t busy = std::max(std::min(4 * page_bytes, kMostPageBytes / 2), 2 * page_bytes);
-    busy_bytes_ = std::clamp(busy, kMostEvictedBytes / 2, kMostPageBytes);
-    if (page_bytes > 2 * kMostEvictedBytes) merge_above_ = std::max(mark - std::min(mark, step_), most_ / 12);
-    if (page_bytes >= kMostEvictedBytes || memory + step_ > highest_mark()) return true;
-    merge_above_ = memory + step_;
-    return false;
-  }
+  // These two take one caller at a time.
 
-  // The most that a page's edits may come to by shelving. As a primary's room runs out, ever shorter chains
-  // end in a write, until they leave as fast as they come. The merger, which must read, seldom gets a turn.
-  [[nodiscard]] std::size_t shelving_limit(std::size_t memory) const {
-    if (role_ != Role::kPrimary) return memory < most_ ? busy_bytes() : 0;
-    constexpr double kFrom = 0.75;
-    constexpr double kHalvings = 7;
-    const double pressure =
-        (3 * static_cast<double>(memory) / static_cast<double>(most_) - kFrom) / (1 - kFrom);
-    if (pressure <= 0) return kMostPageBytes;
-    return pressure < 1 ? static_cast<std::size_t>(kMostPageBytes * std::exp2(-kHalvings * pressure)) : 0;
-  }
+  // Hears of the best groups. False if they should rather be left to fill.
+  bool approve(const Merge& merge, std::size_t memory);
+  // Hears what came since the last call, and how many reads one more byte of frames would have spared.
+  void rebalance(const Inflow& inflow, double reads_a_byte, std::size_t memory);
 
  private:
-  // What is above it takes a burst without holding replay up.
-  [[nodiscard]] std::size_t highest_mark() const { return most_ - most_ / 16; }
+  struct Marks {
+    std::size_t usual;   // The merger holds the edits here, while the disk has room for that.
+    std::size_t forced;  // No page is shelved above this, and any group is merged.
+    std::size_t top;
+  };
+
+  [[nodiscard]] Marks marks() const;
+  void note_yield(std::size_t page_bytes);
 
   const std::size_t most_;
+  const std::size_t most_on_primary_;
   const std::size_t step_;
+  const Others others_;
   std::atomic<Role> role_ = Role::kCatchingUp;
-  std::atomic<std::size_t> merge_above_;
+  std::atomic<std::size_t> share_;
   std::atomic<std::size_t> busy_bytes_ = kMostPageBytes;
+  // What a primary's merger frees for the cost of writing one page alone. 0 until it has found full groups.
+  std::atomic<std::size_t> yield_ = 0;
+  std::atomic<bool> groups_are_sparse_ = false;
+  double edits_lately_ = 0;
+  double chains_lately_ = 0;
+  double reads_lately_ = 0;
 };
 
 }  // namespace tideline

@@ -28,6 +28,31 @@ GroupPages GroupEdits::Piece::pages() const {
   return found;
 }
 
+Bytes GroupEdits::Piece::of_remark(ByteView remark) {
+  Bytes entry;
+  Encoder(entry)
+      .put(kDead)
+      .put_varint(0)
+      .put_varint(0)
+      .put(std::uint32_t{0})
+      .put_varint(remark.size())
+      .put_raw(remark);
+  Bytes piece;
+  Encoder(piece)
+      .put(std::uint32_t{0})
+      .put(GroupPages{0})
+      .put(static_cast<std::uint32_t>(entry.size()))
+      .put_raw(entry);
+  return piece;
+}
+
+std::optional<ByteView> GroupEdits::Piece::remark_in(ByteView piece) {
+  Decoder whole(piece);
+  Decoder in(decode(whole).value_or(Piece{}).entries);
+  const Entry entry = Entry::decode(in, 0);
+  return in.ok() && entry.dead && whole.finished() ? std::optional(entry.edit.runs) : std::nullopt;
+}
+
 // By little, since what is unused is taken from other pages' edits. By more where copying is the greater
 // cost.
 void GroupEdits::make_room(std::size_t bytes) {
@@ -148,8 +173,10 @@ bool GroupEdits::inherit(std::span<const Piece> pieces) {
 }
 
 void GroupEdits::continue_with(const GroupEdits& later) {
-  forget(later.forgotten_);
-  append_all(view_of(later.entries_));
+  append_all(view_of(later.entries_).substr(0, later.spilled_));
+  spilled_ = entries_.size();
+  append_all(view_of(later.entries_).substr(later.spilled_));
+  forgotten_ = later.forgotten_;
 }
 
 bool GroupEdits::overdue() const { return respilled_ > std::popcount(pages_) * kPageBytes; }

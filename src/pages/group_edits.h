@@ -19,6 +19,15 @@ using GroupPages = std::uint32_t;  // A bit for each.
 
 constexpr std::uint64_t group_of(PageId page) { return number_of(page) / kGroupPages; }
 
+// The groups fall into this many classes, which take turns to be spilled whole, and are read back one by one.
+inline constexpr std::size_t kGroupClasses = 1024;
+constexpr std::size_t class_of(std::uint64_t group) { return group * 0x9E3779B97F4A7C15 >> 54; }
+static_assert(kGroupClasses == 1U << (64 - 54));
+// How many turns after the `first` a class has its own.
+constexpr std::uint64_t classes_between(std::uint64_t first, std::size_t group_class) {
+  return (group_class + kGroupClasses - first % kGroupClasses) % kGroupClasses;
+}
+
 template <class Visit>
 void for_each_page(std::uint64_t group, GroupPages pages, Visit visit) {
   for (; pages != 0; pages &= pages - 1) visit(PageId{group * kGroupPages + std::countr_zero(pages)});
@@ -36,6 +45,9 @@ class GroupEdits {
 
     static std::optional<Piece> decode(Decoder& in);
     [[nodiscard]] GroupPages pages() const;
+    // A piece that changes nothing, and carries these bytes in a dead entry.
+    [[nodiscard]] static Bytes of_remark(ByteView remark);
+    [[nodiscard]] static std::optional<ByteView> remark_in(ByteView piece);
   };
 
   explicit GroupEdits(std::uint64_t group) : group_(static_cast<std::uint32_t>(group)) {}
@@ -59,7 +71,9 @@ class GroupEdits {
   void spill(bool everything, Bytes& out);
   // Takes pieces that were spilled before, oldest first. False if one is malformed.
   [[nodiscard]] bool inherit(std::span<const Piece> pieces);
-  // Continues with what `later` gained and lost meanwhile.
+  // These two follow that. The first is forget(), for pages whose news is in another's care.
+  void forget_spilled(GroupPages pages) { forget(pages), forgotten_ = 0; }
+  // Appends the edits that came meanwhile. The next spill then takes what `later` had for it.
   void continue_with(const GroupEdits& later);
 
   [[nodiscard]] static std::size_t slot_of(PageId page) { return number_of(page) % kGroupPages; }

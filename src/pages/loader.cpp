@@ -55,7 +55,7 @@ Result<> Loader::read(const Few<Frame*>& claimed) {
 
 Result<> Loader::load(std::span<const PagePin> pins) {
   while (!std::ranges::all_of(pins, [](const PagePin& pin) { return pin.frame().loaded(); })) {
-    TRY(pending_.await_inherited());
+    TRY(pending_.await_inherited(pins));
     if (const AbsentPages* absent = base_.absent()) [[unlikely]]
       TRY(fetch_unloaded(*absent, pins));
     Few<Frame*> claimed;

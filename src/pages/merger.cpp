@@ -8,6 +8,7 @@ namespace {
 
 // Small enough that a commit's flush never queues behind more than about half a millisecond of writes.
 constexpr std::size_t kBatchPages = 128;
+constexpr std::size_t kMostFilledBatchPages = 192;
 constexpr int kThreads = 3;  // One works on a batch while the others wait for the disk.
 
 struct Staging {
@@ -32,20 +33,55 @@ void Merger::interrupt() {
 Result<> Merger::write(std::span<const PageId> pages, Lsn goal, Frames frames, const std::stop_token& stop) {
   while (!pages.empty()) {
     const std::size_t count = std::min(pages.size(), batch_pages());
-    TRY(write_batch(pages.first(count), goal, frames, stop));
+    TRY(write_batch(pages.first(count), goal, frames, Gaps::kLeft, stop));
     pages = pages.subspan(count);
   }
   return {};
 }
 
+Result<> Merger::merge(std::span<const PageId> pages, const std::stop_token& stop) {
+  TRY(write_batch(pages, Lsn(), Frames::kAsFound, Gaps::kFilled, stop));
+  pages_merged_.fetch_add(pages.size(), std::memory_order_relaxed);
+  return {};
+}
+
+// A hole, a logged page or one that is absent would only lose by a write.
+bool Merger::is_in_place(PageId page) {
+  PageVersion version;
+  return loader_.base().read_versions(page, {&version, 1}) && version.exact && version.position != Lsn() &&
+         !version.hole && !version.logged;
+}
+
+std::vector<PageId> Merger::gaps_between(std::span<const PageId> pages) {
+  const std::size_t most = std::min(kMostFilledBatchPages, table_.usable() / 32);
+  std::vector<PageId> gaps;
+  for (std::size_t i = 1; i < pages.size(); ++i) {
+    const std::uint64_t width = number_of(pages[i]) - number_of(pages[i - 1]) - 1;
+    if (width > EditBudget::kMostFilledPages || pages.size() + gaps.size() + width > most) continue;
+    const std::size_t had = gaps.size();
+    for (PageId page = pages[i - 1] + 1; page < pages[i] && is_in_place(page); page = page + 1)
+      gaps.push_back(page);
+    if (gaps.size() != had + width) gaps.resize(had);
+  }
+  return gaps;
+}
+
 // Through frames, so that nobody reads a page from the files while it is written.
-Result<> Merger::write_batch(std::span<const PageId> pages, Lsn goal, Frames frames,
+Result<> Merger::write_batch(std::span<const PageId> pages, Lsn goal, Frames frames, Gaps gaps,
                              const std::stop_token& stop) {
+  std::vector<PageId> wanted;
+  std::ranges::copy_if(pages, std::back_inserter(wanted), [&](PageId id) {
+    const PagePin pin = table_.find(id);
+    return (pin && pin.frame().dirty_since.load() < goal) || pending_.holds(id);
+  });
+  const std::vector<PageId> fillers = gaps == Gaps::kFilled ? gaps_between(wanted) : std::vector<PageId>();
+  wanted.insert(wanted.end(), fillers.begin(), fillers.end());
+  std::ranges::sort(wanted);
+
   std::vector<PagePin> batch;
   std::vector<Frame*> borrowed;
-  for (const PageId id : pages) {
+  for (const PageId id : wanted) {
     PagePin pin = table_.find(id);
-    if (!(pin && pin.frame().dirty_since.load() < goal) && !pending_.holds(id)) continue;
     const bool frees = frames == Frames::kFreed || (frames == Frames::kAsFound && !pin);
     if (!pin) pin = TRY(table_.find_or_add(id));
     if (frees) {
@@ -56,12 +92,14 @@ Result<> Merger::write_batch(std::span<const PageId> pages, Lsn goal, Frames fra
   }
   TRY(loader_.load(batch));
   for (const PagePin& pin : batch) {
+    // Replay may have logged it before it had a frame.
+    const bool fills = std::ranges::binary_search(fillers, pin.id()) && is_in_place(pin.id());
     const WriteLatch latch(pin);
-    if (pin.frame().dirty() || pending_.holds(pin.id()))
+    if (pin.frame().dirty() || (fills && pin.frame().ready()) || pending_.holds(pin.id()))
       table_.begin_edit(pin.frame(), position_.settled().get()).add_all();  // So that nobody shelves it.
   }
   AlignedBuffer& staging = task_local<Staging>().buffer;
-  if (staging.size() < batch.size() * kPageBytes) staging = AlignedBuffer(kBatchPages * kPageBytes);
+  if (staging.size() < batch.size() * kPageBytes) staging = AlignedBuffer(kMostFilledBatchPages * kPageBytes);
   TRY(writer_.write(batch, PageWriter::Unsaved::kWait, staging.span(), stop));
   batch.clear();
   for (Frame* frame : borrowed) {
@@ -71,35 +109,42 @@ Result<> Merger::write_batch(std::span<const PageId> pages, Lsn goal, Frames fra
 }
 
 void Merger::request(std::span<const PageId> pages) {
-  const std::lock_guard lock(requests_mutex_);
+  const MutexLock lock(requests_mutex_);
   requested_.insert(requested_.end(), pages.begin(), pages.end());
   pending_.call_merger();
 }
 
-std::pair<std::vector<PageId>, Merger::Frames> Merger::next_batch() {
-  const std::lock_guard lock(mutex_);
-  if (taken_ == chosen_.size()) {
-    std::unique_lock requests(requests_mutex_);
-    // Groups have every other turn, or requests could starve them.
-    const bool takes_requests = !requested_.empty() && (frames_ != Frames::kKept || !pending_.crowded());
-    chosen_ = takes_requests ? std::exchange(requested_, {}) : std::vector<PageId>();
-    requests.unlock();
-    sort_and_deduplicate(chosen_);
-    frames_ = takes_requests ? Frames::kKept : Frames::kAsFound;
-    if (!takes_requests) chosen_ = pending_.choose_for_merge();
-    taken_ = 0;
-  }
-  const std::span<const PageId> left = std::span(chosen_).subspan(taken_);
-  std::size_t count = std::min(left.size(), batch_pages());
+std::vector<PageId> Merger::Queue::take(std::size_t most) {
+  const std::span<const PageId> left = std::span(pages).subspan(taken);
+  std::size_t count = std::min(left.size(), most);
   std::size_t whole_groups = count;
   while (whole_groups > 0 && whole_groups < left.size() &&
          group_of(left[whole_groups]) == group_of(left[whole_groups - 1]))
     --whole_groups;
   if (whole_groups > 0) count = whole_groups;
-  taken_ += count;
-  more_ = count > 0;
-  if (taken_ < chosen_.size()) pending_.call_merger();
-  return {{left.begin(), left.begin() + static_cast<std::ptrdiff_t>(count)}, frames_};
+  taken += count;
+  return {left.begin(), left.begin() + static_cast<std::ptrdiff_t>(count)};
+}
+
+// Ripe groups are merged only as fast as edits come. All at once, they would take the disk in bursts.
+std::pair<std::vector<PageId>, Merger::Frames> Merger::next_batch() {
+  const MutexLock lock(mutex_);
+  if (asked_.empty()) {
+    const MutexLock requests(requests_mutex_);
+    asked_ = {std::exchange(requested_, {})};
+    sort_and_deduplicate(asked_.pages);
+  }
+  if (overdue_.empty()) overdue_ = {pending_.take_overdue()};
+  const bool crowded = pending_.crowded();
+  // Groups have every other turn, or requests could starve them.
+  groups_have_the_turn_ = asked_.empty() || (crowded && !groups_have_the_turn_);
+  if (groups_have_the_turn_ && crowded && ripe_.empty()) ripe_ = {pending_.choose_for_merge()};
+  Queue& queue = groups_have_the_turn_ && crowded && !ripe_.empty() ? ripe_
+                 : asked_.empty()                                   ? overdue_
+                                                                    : asked_;
+  std::vector<PageId> pages = queue.take(batch_pages());
+  if (!asked_.empty() || !overdue_.empty()) pending_.call_merger();
+  return {std::move(pages), &queue == &asked_ ? Frames::kKept : Frames::kAsFound};
 }
 
 Result<bool> Merger::merge_some(const std::stop_token& stop) {
@@ -107,19 +152,29 @@ Result<bool> Merger::merge_some(const std::stop_token& stop) {
   const auto [pages, frames] = next_batch();
   if (pages.empty()) return false;
   TRY(fault_point("pages.merge"));
-  TRY(write(pages, Lsn(), frames, stop));
+  TRY(frames == Frames::kAsFound ? merge(pages, stop) : write(pages, Lsn(), frames, stop));
   return true;
 }
 
+void Merger::rebalance() {
+  PackedShare& share = loader_.base().share();
+  const MutexLock lock(mutex_);
+  if (pending_.has_inflow() || share.misses_memory())
+    pending_.budget().rebalance(pending_.take_inflow(), share.take_reads_a_byte(), pending_.memory());
+}
+
 void Merger::run(const std::stop_token& stop) {
-  while (more_ ? !stop.stop_requested() : pending_.wait_until_merge_is_due(stop)) {
+  for (bool more = false; more ? !stop.stop_requested() : pending_.wait_until_merge_is_due(stop);) {
+    rebalance();
     loader_.base().fit_share();
     std::vector<PageId> in_the_way = table_.retire_surplus();
     sort_and_deduplicate(in_the_way);
     (void)write(in_the_way, Lsn::max(), Frames::kFreed, stop);  // Or else the evictor will.
-    // Replay waits for room among the edits. A primary's sessions do not, and need the disk themselves.
-    set_disk_urgency(pending_.crowded() && !position_.writable ? Urgency::kCatchingUp : Urgency::kBulk);
-    const Result<bool> merged = merge_some(stop);
+    set_disk_urgency(pending_.budget().is_pressing(pending_.memory()) ? Urgency::kCatchingUp
+                                                                      : Urgency::kBulk);
+    // While patch files are read, it only makes room for their edits.
+    const Result<bool> merged = pending_.inheritance().is_complete() ? merge_some(stop) : false;
+    more = merged.value_or(false);
     if (!merged && merged.error().code == ErrorCode::kStopped) return;
     if (!merged) report_warning("pages.merge_failed", "{}", merged.error().message);
     // Groups without edits take memory until the next spill.

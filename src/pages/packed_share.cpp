@@ -12,6 +12,7 @@ constexpr std::size_t kLeastOneIn = 16;
 constexpr std::size_t kRememberedCaches = 8;
 constexpr double kOutOfReach = std::numeric_limits<double>::infinity();
 constexpr double kSamplingMargin = 1.1;
+constexpr std::size_t kMarginsInCache = 8;  // The worth of more memory is measured over so wide a margin.
 
 // In µs.
 constexpr double kLoadCost = 3;  // Freeing a frame, checking the page and applying its edits.
@@ -92,17 +93,38 @@ PackedShare::Reach PackedShare::move_to_front(std::uint32_t page) {
   return {kOutOfReach, kOutOfReach};
 }
 
+double PackedShare::cost_of(Reach reach, std::size_t share, std::size_t taken) const {
+  const std::size_t packed = bytes_at(share, taken);
+  if (reach.frame_bytes + static_cast<double>(taken + packed) <= static_cast<double>(bytes_)) return 0;
+  if (reach.packed_bytes <= static_cast<double>(packed)) return kLoadCost + kUnpackCost;
+  return (kLoadCost + read_cost_) * (share != 0 ? kAdmissionFactor : 1);
+}
+
 bool PackedShare::charge(Reach reach) {
   const std::size_t taken = taken_();
   bool charged = false;
   for (std::size_t share = 0; share < kShares; ++share) {
-    const std::size_t packed = bytes_at(share, taken);
-    if (reach.frame_bytes + static_cast<double>(taken + packed) <= static_cast<double>(bytes_)) continue;
-    const double read_cost = (kLoadCost + read_cost_) * (share != 0 ? kAdmissionFactor : 1);
-    costs_[share] += reach.packed_bytes <= static_cast<double>(packed) ? kLoadCost + kUnpackCost : read_cost;
-    charged = true;
+    const double cost = cost_of(reach, share, taken);
+    costs_[share] += cost;
+    charged = charged || cost != 0;
   }
+  const std::size_t margin = bytes_ / kMarginsInCache;
+  const std::size_t less = taken - std::min(taken, margin / 2);
+  const double spared = cost_of(reach, chosen_, less + margin) - cost_of(reach, chosen_, less);
+  spared_ += std::max(spared, 0.0) / (kLoadCost + std::max(read_cost_, kUnpackCost));
   return charged;
+}
+
+double PackedShare::take_reads_a_byte() {
+  const MutexLock lock(mutex_);
+  return std::exchange(spared_, 0) * static_cast<double>(one_in_ * kMarginsInCache) /
+         static_cast<double>(bytes_);
+}
+
+// That is a few times as many reads as the margin has pages, which pays for the merges that make room.
+bool PackedShare::misses_memory() {
+  const MutexLock lock(mutex_);
+  return spared_ > 8.0 * kSampledFrames / kMarginsInCache;
 }
 
 bool PackedShare::choose() {

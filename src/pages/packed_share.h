@@ -34,6 +34,11 @@ class PackedShare {
   void note_use(PageId page);
   void note_read(PageId page, Duration time, std::size_t bytes);
 
+  // What one more byte of the cache would have spared since the last call, counted in reads.
+  [[nodiscard]] double take_reads_a_byte();
+  // Whether that would say enough to act on.
+  [[nodiscard]] bool misses_memory();
+
   [[nodiscard]] std::size_t most() const { return most_; }
   [[nodiscard]] std::size_t bytes() const { return bytes_at(chosen_, taken_()); }
 
@@ -53,6 +58,8 @@ class PackedShare {
   [[nodiscard]] std::size_t bytes_at(std::size_t share, std::size_t taken) const;
   void wander();
   Reach move_to_front(std::uint32_t page) REQUIRES(mutex_);
+  // Of a use, in µs, if others had `taken` so much.
+  [[nodiscard]] double cost_of(Reach reach, std::size_t share, std::size_t taken) const REQUIRES(mutex_);
   // False if all shares would have had the page in a frame.
   bool charge(Reach reach) REQUIRES(mutex_);
   // True if the choice has changed.
@@ -75,6 +82,7 @@ class PackedShare {
   std::size_t charges_ GUARDED_BY(mutex_) = 0;
   std::vector<Sampled> sampled_ GUARDED_BY(mutex_);     // The latest first.
   double usual_bytes_ GUARDED_BY(mutex_) = kPageBytes;  // Stands for those that were not measured.
+  double spared_ GUARDED_BY(mutex_) = 0;                // Sampled reads that a margin more would have spared.
   std::array<double, kShares> costs_ GUARDED_BY(mutex_){};
 };
 

@@ -128,6 +128,8 @@ PageStatistics PageCache::statistics() const {
           .disk_reads = parts_->base.disk_reads(),
           .pages_unpacked = parts_->base.pages_unpacked(),
           .pages_logged = parts_->logged.count(),
+          .pages_merged = parts_->merger.pages_merged(),
+          .merge_backlog_bytes = parts_->pending.backlog(),
           .absent_bytes = absent != nullptr ? std::max<std::uint64_t>(absent->count(), 1) * kPageBytes : 0,
           .stubs = parts_->stubs.statistics()};
 }

@@ -48,7 +48,8 @@ struct PageStatistics {
   std::uint64_t pending_bytes, packed_bytes;
   std::uint64_t disk_reads, pages_unpacked;  // The two kinds of `pages_read`.
   std::uint64_t pages_logged;                // In place of being written.
-  std::uint64_t absent_bytes;                // Zero only if the node is whole.
+  std::uint64_t pages_merged, merge_backlog_bytes;
+  std::uint64_t absent_bytes;  // Zero only if the node is whole.
   StubStatistics stubs;
 };
 

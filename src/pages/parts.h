@@ -28,7 +28,7 @@ struct PageCache::Parts {
                     ? std::make_unique<Fetcher>(*files->absent(), *options.origin, interruption.get_token())
                     : nullptr),
         position(log, control.state()),
-        pending(options.pending_bytes()),
+        pending(cache_bytes, options.pending_bytes(), [this] { return stubs.memory(); }),
         table(
             FrameTable::capacity_within(options.cache_bytes),
             [this] { return edits_and_versions() + base.packed_bytes(); },

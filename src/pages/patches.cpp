@@ -1,33 +1,22 @@
 #include "pages/patches.h"
 
 #include <bit>
-#include <map>
+#include <numeric>
 
-#include "base/cache_lines.h"
-#include "base/checksum.h"
-#include "base/memory.h"
-#include "log/data_folder.h"
-#include "runtime/bad_sectors.h"
+#include "pages/patch_reader.h"
 #include "runtime/fault.h"
 
 namespace tideline {
 namespace {
 
-constexpr Format kFormat{"TLPATCHS", 2};
-constexpr Format kLooseEdits{"TLPATCHS", 1};
-constexpr std::size_t kVersionOffset = 8;  // In an envelope.
-constexpr std::size_t kLengthOffset = 12;
-constexpr std::size_t kEnvelopeBytes = 24;
-constexpr std::size_t kChunkBytes = kMiB;
-constexpr std::uint64_t kClasses = PendingEdits::kClasses;
-constexpr std::uint64_t kClassesPerFile = kClasses / PatchFiles::kUsualFiles;
-
+using patch_format::folder_of;
+using patch_format::name_of;
 using Piece = GroupEdits::Piece;
-using Take = PendingEdits::Take;
 
-std::string name_of(std::uint32_t number) { return fmt::format("{:02}.patches", number); }
-
-Path folder_of(const Control& control) { return control.data_dir() / data_folder::kPatches; }
+constexpr std::size_t kChunkBytes = kMiB;
+constexpr std::uint64_t kClassesPerFile = kGroupClasses / PatchFiles::kUsualFiles;
+// They read only what somebody waits for, so that such a part need not wait for a thread.
+constexpr std::size_t kReadersOnCall = 2;
 
 std::uint32_t first_unused(const std::vector<PatchFile>& files) {
   std::uint32_t number = 0;
@@ -35,209 +24,77 @@ std::uint32_t first_unused(const std::vector<PatchFile>& files) {
   return number;
 }
 
-template <class Visit>
-bool for_each_piece(ByteView pieces, Visit visit) {
-  for (Decoder in(pieces); !in.finished();) {
-    const auto piece = Piece::decode(in);
-    if (!piece || !visit(*piece)) return false;
-  }
-  return true;
-}
-
-bool take_loose_edits(ByteView file, std::uint32_t expected, const Take& take) {
-  const auto edits = kLooseEdits.open(file);
-  if (!edits || crc32c(*edits) != expected) return false;
-  for (Decoder in(*edits); !in.finished();) {
-    const auto position = in.get<Lsn>();
-    const std::optional<Edit> edit = Edit::decode(in);
-    if (!edit || edit->clears) return false;
-    GroupEdits group(group_of(edit->page));
-    group.append(*edit, position);
-    Bytes piece;
-    group.spill(false, piece);
-    if (!for_each_piece(piece, [&](const Piece& one) { return take({&one, 1}); })) return false;
-  }
-  return true;
-}
-
-GroupPages pages_after(GroupPages pages, std::span<const Piece> pieces) {
+GroupPages pages_after(std::span<const Piece> pieces) {
+  GroupPages pages = 0;
   for (const Piece& piece : pieces) pages = (pages & ~piece.forgotten) | piece.pages();
   return pages;
 }
 
-Error damaged(const Path& folder, const PatchFile& file) {
-  return {ErrorCode::kCorrupt,
-          fmt::format("{} is missing or damaged; repair this node with `tideline resync`",
-                      (folder / name_of(file.number)).string())};
+// The page files may be shorter, and a copy must know of such a page.
+void note_last_page(FrameTable& table, std::span<const Piece> pieces) {
+  for_each_group(pieces, [&](std::span<const Piece> own) {
+    const std::uint64_t first = own.front().group * kGroupPages;
+    const GroupPages pages = first + kGroupPages > table.dirtied_page_count() ? pages_after(own) : 0;
+    if (pages != 0) table.note_changed(PageId{first + std::bit_width(pages) - 1});
+    return true;
+  });
 }
-
-Result<> read_patches(const Path& folder, const PatchFile& expected, ByteSpan buffer) {
-  TRY(fault_point("pages.read_patches"));
-  const auto file =
-      File::open(folder / name_of(expected.number), {.urgency = Urgency::kCatchingUp, .direct = true});
-  if (!file && file.error().code != ErrorCode::kNotFound) return fail(file.error());
-  if (!file || TRY(read_past_bad_blocks(*file, 0, buffer.first(expected.bytes))) != expected.bytes)
-    return fail(damaged(folder, expected));
-  return {};
-}
-
-// An envelope ends in its checksum, and a file's is that of all those.
-std::uint32_t add_checksum(ByteView sealed, std::uint32_t earlier) {
-  return crc32c(sealed.substr(sealed.size() - sizeof(std::uint32_t)), earlier);
-}
-
-std::optional<std::vector<ByteView>> envelopes_of(ByteView file, std::uint32_t expected) {
-  std::vector<ByteView> envelopes;
-  std::uint32_t checksum = 0;
-  while (!file.empty()) {
-    const auto payload = load<std::uint64_t>(file.data() + kLengthOffset);
-    if (payload > file.size() - kEnvelopeBytes) return std::nullopt;
-    envelopes.push_back(file.substr(0, payload + kEnvelopeBytes));
-    checksum = add_checksum(envelopes.back(), checksum);
-    file.remove_prefix(round_up_to_block(envelopes.back().size()));
-  }
-  if (checksum != expected) return std::nullopt;
-  return envelopes;
-}
-
-// A group has a small piece in nearly every spill, and to visit it costs more than to take one. So this reads
-// a *wave* of files at a time, and hands each group all its pieces together. See journal/taking-log-in.md.
-class PatchReader {
- public:
-  // Pieces of other groups than those that it `wants` may be left out.
-  using Wants = std::function<bool(std::uint64_t group)>;
-  PatchReader(const Control& control, std::vector<PatchFile> files, Take take, Wants wants = {})
-      : folder_(folder_of(control)),
-        files_(std::move(files)),
-        take_(std::move(take)),
-        wants_(std::move(wants)) {}
-
-  // Gives whether any file is of version 1.
-  Result<bool> run(const std::stop_token& stop = {}) {
-    if (files_.empty()) return false;
-    std::uint64_t total = 0;
-    for (const PatchFile& file : files_) total += file.bytes;
-    const AlignedBuffer buffer(
-        std::min(total, total / kWaves + std::ranges::max(files_, {}, &PatchFile::bytes).bytes));
-    threads_ = std::min({buffer.size() / kChunkBytes + 1, cpu_count(), PendingEdits::kMostInheritingThreads});
-    for (auto file = files_.begin(); file != files_.end();) {
-      if (stop.stop_requested()) return fail(ErrorCode::kStopped, "the page cache is closing");
-      std::vector<Loaded> wave;
-      for (ByteSpan room = buffer.span(); file != files_.end() && file->bytes <= room.size(); ++file) {
-        wave.push_back({&*file, room.first(file->bytes)});
-        room = room.subspan(file->bytes);
-      }
-      TRY(take_shares(TRY(deal(TRY(read(wave)))), *wave.back().file));
-    }
-    return any_old_;
-  }
-
- private:
-  static constexpr std::size_t kWaves = 4;
-  static constexpr std::size_t kShares = 64;  // So many that each stays in a processor's cache.
-
-  struct Loaded {
-    const PatchFile* file;
-    ByteSpan bytes;
-  };
-  struct Envelope {
-    const PatchFile* file;
-    ByteView sealed;
-  };
-  using Shares = std::array<std::vector<Piece>, kShares>;  // By group.
-
-  Result<std::vector<Envelope>> read(std::span<const Loaded> wave) {
-    TRY(parallel_for("patch-reader", threads_, wave.size(), [&](std::size_t index) {
-      return read_patches(folder_, *wave[index].file, wave[index].bytes);
-    }));
-    std::vector<Envelope> all;
-    for (const auto& [file, bytes] : wave) {
-      if (load<std::uint32_t>(bytes.data() + kVersionOffset) == kLooseEdits.version) {
-        any_old_ = true;  // Then all are.
-        if (!take_loose_edits(view_of(bytes), file->checksum, take_)) return fail(damaged(folder_, *file));
-        continue;
-      }
-      const auto envelopes = envelopes_of(view_of(bytes), file->checksum);
-      if (!envelopes) return fail(damaged(folder_, *file));
-      for (const ByteView sealed : *envelopes) all.push_back({file, sealed});
-    }
-    return all;
-  }
-
-  // Leaves out the groups that a later file repeats in full.
-  Result<std::vector<Shares>> deal(const std::vector<Envelope>& envelopes) const {
-    std::vector<Shares> dealt(envelopes.size());
-    TRY(parallel_for("patch-reader", threads_, envelopes.size(), [&](std::size_t index) -> Result<> {
-      const PatchFile& file = *envelopes[index].file;
-      const auto add = [&](const Piece& piece) {
-        if (!PendingEdits::is_among_classes(piece.group, file.turn, files_.back().turn - file.turn) &&
-            (!wants_ || wants_(piece.group)))
-          dealt[index].at(piece.group % kShares).push_back(piece);
-        return true;
-      };
-      const auto pieces = kFormat.open(envelopes[index].sealed);
-      return pieces && for_each_piece(*pieces, add) ? Result<>() : fail(damaged(folder_, file));
-    }));
-    return dealt;
-  }
-
-  Result<> take_shares(const std::vector<Shares>& dealt, const PatchFile& last) const {
-    return parallel_for("patch-reader", threads_, kShares, [&](std::size_t share) -> Result<> {
-      std::vector<Piece> pieces;
-      for (const Shares& shares : dealt)
-        pieces.insert(pieces.end(), shares.at(share).begin(), shares.at(share).end());
-      std::ranges::stable_sort(pieces, {}, &Piece::group);
-      for (auto first = pieces.begin(), end = first; first != pieces.end(); first = end) {
-        for (; end != pieces.end() && end->group == first->group; ++end)
-          warm_lines(end->entries.substr(0, 4 * kCacheLineBytes));
-        if (!take_({first, end})) return fail(damaged(folder_, last));
-      }
-      return {};
-    });
-  }
-
-  const Path folder_;
-  const std::vector<PatchFile> files_;
-  const Take take_;
-  const Wants wants_;
-  std::size_t threads_ = 1;
-  bool any_old_ = false;
-};
 
 }  // namespace
 
 PatchFiles::PatchFiles(const Control& control, PendingEdits& pending, FrameTable& table)
     : control_(control), pending_(pending) {
-  const auto inherit = [this, &table, files = control.state().patches](const std::stop_token& stop) {
-    pending_.inherit([&](const Take& take) -> Result<> {
-      const auto note_and_take = [&](std::span<const Piece> pieces) {
-        // The files may be shorter, and a copy must know of the page.
-        if (const std::uint64_t first = pieces.front().group * kGroupPages;
-            first + kGroupPages > table.dirtied_page_count()) {
-          if (const GroupPages pages = pages_after(0, pieces))
-            table.note_changed(PageId{first + std::bit_width(pages) - 1});
-        }
-        return take(pieces);
-      };
-      start_over_ = TRY(PatchReader(control_, files, note_and_take).run(stop));
-      return {};
-    });
-  };
-  if (control.state().patches.empty()) {
-    inherit({});
-  } else {
-    reader_ = start_task("patch-reader", inherit);
+  const std::vector<PatchFile> files = control.state().patches;
+  if (files.empty()) {
+    pending_.inheritance().finish({});
+    return;
   }
+  reader_ = start_task("patch-reader", [this, &table, files](const std::stop_token& stop) {
+    pending_.inheritance().finish(inherit(files, table, stop));
+  });
 }
 
-// As much is repeated as is new. So the files stay within about three times the edits that count.
+Result<> PatchFiles::inherit(std::vector<PatchFile> files, FrameTable& table, const std::stop_token& stop) {
+  const PatchReader reader = TRY(PatchReader::open(folder_of(control_), std::move(files), stop));
+  start_over_ = reader.has_version_1();
+  InheritedEdits& inheritance = pending_.inheritance();
+  inheritance.divide(reader.parts());
+  const auto take = [&](std::size_t group_class, std::span<const Piece> pieces) {
+    note_last_page(table, pieces);
+    return pending_.inherit(group_class, pieces);
+  };
+  const auto read = [&](InheritedEdits::Takes takes) -> Result<> {
+    AlignedBuffer buffer;
+    while (const std::optional<InheritedEdits::Claim> claim = inheritance.claim(takes)) {
+      if (stop.stop_requested()) return fail(ErrorCode::kStopped, "the page cache is closing");
+      set_disk_urgency(claim->awaited ? Urgency::kMiss : Urgency::kCatchingUp);
+      TRY(reader.read(claim->part, buffer, take));
+      inheritance.announce();
+    }
+    return {};
+  };
+  const std::size_t threads = std::min(reader.threads() + kReadersOnCall, reader.parts());
+  return parallel_for("patch-reader", threads, threads, [&](std::size_t index) {
+    const Result<> done =
+        read(index < reader.threads() ? InheritedEdits::Takes::kAny : InheritedEdits::Takes::kAwaited);
+    if (!done) inheritance.finish(done);  // That ends the others too.
+    return done;
+  });
+}
+
+// As much is repeated as is new. So the files stay within about three times the edits that count. While they
+// are still being read, nothing is repeated, and so all of them go on counting.
 Result<std::vector<PatchFile>> PatchFiles::spill(Lsn goal) {
+  constexpr std::size_t kLeastSpillBytes = 2 * kDirectAlignment;
+  TRY(pending_.inheritance().await_division());
+  if (start_over_) TRY(pending_.await_inherited());
+  const bool inherited = pending_.inheritance().is_complete();
   std::vector<PatchFile> files = control_.state().patches;
   const std::size_t news = pending_.unspilled_bytes();
   if (news == 0 && !(start_over_ && (!files.empty() || pending_.memory() > 0))) return files;
   const bool anew = std::exchange(start_over_, true) || files.empty();
-  const std::uint64_t share = kClasses * std::max(news, kDirectAlignment) / (pending_.memory() + 1);
-  const std::uint64_t classes = anew ? kClasses : std::min(kClasses, share + 1);
+  const std::uint64_t share = kGroupClasses * std::max(news, kLeastSpillBytes) / (pending_.memory() + 1);
+  const std::uint64_t classes = anew ? kGroupClasses : inherited ? std::min(kGroupClasses, share + 1) : 0;
   const std::uint64_t turn = anew ? 0 : files.back().turn;
   PatchFile file{.bytes = 0, .turn = turn, .number = first_unused(files), .checksum = 0};
   if (turn / kClassesPerFile == (turn + classes) / kClassesPerFile) {
@@ -253,9 +110,9 @@ Result<std::vector<PatchFile>> PatchFiles::spill(Lsn goal) {
   }
   file.goal = goal;
   file.reach = std::max(file.reach, goal);
-  std::erase_if(files, [&](const PatchFile& old) { return anew || old.turn + kClasses <= file.turn; });
+  std::erase_if(files, [&](const PatchFile& old) { return anew || old.turn + kGroupClasses <= file.turn; });
   files.push_back(file);
-  if (pending_.memory() == 0) files.clear();
+  if (inherited && pending_.memory() == 0) files.clear();
   return files;
 }
 
@@ -269,22 +126,43 @@ Result<> PatchFiles::append(PatchFile& written, std::uint64_t classes) {
     if (auto synced = sync_directory(path.parent_path()); !synced) panic(synced.error().message);
     folder_synced_ = true;
   }
-  Bytes chunk;
-  const auto drain = [&]() -> Result<> {
-    Bytes sealed = kFormat.seal(chunk);
-    written.checksum = add_checksum(sealed, written.checksum);
-    sealed.resize(round_up_to_block(sealed.size()));
-    if (staging_.size() < sealed.size())
-      staging_ = AlignedBuffer(2 * sealed.size(), AlignedBuffer::Pages::kSmall);
-    store_raw(staging_.data(), sealed);
-    TRY(file.write_at(written.bytes, {staging_.data(), sealed.size()}));
-    written.bytes += sealed.size();
-    chunk.clear();
-    return {};
+  patch_format::Contents contents{.earlier_bytes = written.bytes, .earlier_checksum = written.checksum};
+  std::uint64_t stored = written.bytes;
+  const auto stage = [&](ByteView payload) {
+    const Bytes sealed = patch_format::kFormat.seal(payload);
+    const std::size_t padded = round_up_to_block(sealed.size());
+    const std::size_t place = written.bytes - stored;
+    if (place == 0 && staging_.size() < padded + patch_format::kMostContentsBytes)
+      staging_ = AlignedBuffer(2 * padded + patch_format::kMostContentsBytes, AlignedBuffer::Pages::kSmall);
+    CHECK(place + padded <= staging_.size());
+    std::fill(store_raw(staging_.data() + place, sealed), staging_.data() + place + padded, 0);
+    written.checksum = patch_format::add_checksum(sealed, written.checksum);
+    written.bytes += padded;
   };
-  const Lsn reach = TRY(pending_.spill(written.turn, classes, chunk,
-                                       [&] { return chunk.size() < kChunkBytes ? Result<>() : drain(); }));
-  TRY(drain());
+  const auto store_staged = [&] {
+    const std::uint64_t offset = std::exchange(stored, written.bytes);
+    return file.write_at(offset, {staging_.data(), written.bytes - offset});
+  };
+  Bytes chunk;
+  std::size_t listed = 0;
+  const auto drain = [&](std::size_t group_class) -> Result<> {
+    if (const ByteView pieces = ByteView(chunk).substr(listed); !pieces.empty()) {
+      contents.slices.push_back({written.bytes + patch_format::kHeadBytes + listed,
+                                 static_cast<std::uint32_t>(pieces.size()), crc32c(pieces),
+                                 static_cast<std::uint32_t>(group_class)});
+    }
+    listed = chunk.size();
+    if (listed < kChunkBytes) return {};
+    stage(chunk);
+    chunk.clear();
+    listed = 0;
+    return store_staged();
+  };
+  const Lsn reach = TRY(pending_.spill(written.turn, classes, chunk, drain));
+  if (!chunk.empty()) stage(chunk);
+  contents.checksum = written.checksum;
+  stage(contents.encode());
+  TRY(store_staged());
   written.turn += classes;
   written.reach = std::max(written.reach, reach);
   TRY(fault_point("checkpoint.patches_written"));
@@ -320,38 +198,45 @@ void PatchFiles::remove_unused() {
 
 Result<> for_each_patch(const Control& control, std::span<const PageId> pages,
                         const std::function<void(const Edit&, Lsn)>& visit) {
+  const PatchReader reader = TRY(PatchReader::open(folder_of(control), control.state().patches));
   boost::unordered_flat_map<std::uint64_t, GroupEdits> groups;
-  for (const PageId page : pages) groups.try_emplace(group_of(page), group_of(page));
-  const auto wants = [&](std::uint64_t group) { return groups.contains(group); };
-  const auto take = [&](std::span<const Piece> pieces) {
-    return !wants(pieces.front().group) || groups.at(pieces.front().group).inherit(pieces);
-  };
-  TRY(PatchReader(control, control.state().patches, take, wants).run());
+  std::vector<std::size_t> parts;
+  for (const PageId page : pages) {
+    groups.try_emplace(group_of(page), group_of(page));
+    parts.push_back(reader.part_of(class_of(group_of(page))));
+  }
+  std::ranges::sort(parts);
+  parts.erase(std::ranges::unique(parts).begin(), parts.end());
+  TRY(reader.read(parts, [&](std::size_t, std::span<const Piece> pieces) {
+    return for_each_group(pieces, [&](std::span<const Piece> own) {
+      const auto found = groups.find(own.front().group);
+      return found == groups.end() || found->second.inherit(own);
+    });
+  }));
   for (const PageId page : pages) groups.at(group_of(page)).for_each(page, visit);
   return {};
 }
 
 Result<> check_patch_file(const Control& control, const PatchFile& file) {
-  const auto take = [](std::span<const Piece>) { return true; };
-  const Result<bool> read = PatchReader(control, {file}, take, [](std::uint64_t) { return false; }).run();
+  const Result<> read = PatchReader::check(folder_of(control), file);
   // One that no longer counts may have been used again.
-  if (read || std::ranges::count(control.state().patches, file) == 0) return {};
-  return fail(read.error());
+  return std::ranges::count(control.state().patches, file) == 0 ? Result<>() : read;
 }
 
 Result<> add_patched_pages(const Control& control, std::vector<PageId>& pages) {
-  Mutex mutex;
-  std::map<std::uint64_t, GroupPages> groups;
-  const auto take = [&](std::span<const Piece> pieces) {
-    std::unique_lock lock(mutex);
-    GroupPages& patched = groups[pieces.front().group];
-    lock.unlock();
-    patched = pages_after(patched, pieces);
-    return true;
-  };
-  TRY(PatchReader(control, control.state().patches, take).run());
-  for (const auto& [group, patched] : groups)
-    for_each_page(group, patched, [&](PageId page) { pages.push_back(page); });
+  const PatchReader reader = TRY(PatchReader::open(folder_of(control), control.state().patches));
+  std::vector<std::size_t> parts(reader.parts());
+  std::iota(parts.begin(), parts.end(), 0);
+  std::vector<std::vector<PageId>> by_class(kGroupClasses);
+  TRY(reader.read(parts, [&](std::size_t group_class, std::span<const Piece> pieces) {
+    return for_each_group(pieces, [&](std::span<const Piece> own) {
+      for_each_page(own.front().group, pages_after(own),
+                    [&](PageId page) { by_class[group_class].push_back(page); });
+      return true;
+    });
+  }));
+  for (const std::vector<PageId>& patched : by_class)
+    pages.insert(pages.end(), patched.begin(), patched.end());
   sort_and_deduplicate(pages);
   return {};
 }

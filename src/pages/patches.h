@@ -1,10 +1,4 @@
-// Patch files keep the pending edits through a restart. Each step of a checkpoint *spills* into the last.
-//
-//   file  = `TLPATCHS` envelopes of pieces, each padded to 4 KiB
-//   piece = group (4), a bit for each page whose earlier entries no longer count (4), length (4), entries
-//
-// For entries, see group_edits.h. In version 1 a file is one envelope of edits, each after its position (8).
-// The files are `patches/NUMBER.patches`. The control file says which of them count, and in what order.
+// Writing the patch files, and what is asked of them. patch_format.h has their layout.
 #pragma once
 
 #include <vector>
@@ -17,7 +11,7 @@
 namespace tideline {
 
 // A spill holds what is new, and repeats some classes of groups in full. A file counts until every class has
-// been repeated after it. One caller at a time, once the edits are inherited.
+// been repeated after it. One caller at a time, but for interrupt().
 class PatchFiles {
  public:
   static constexpr std::size_t kUsualFiles = 32;
@@ -32,8 +26,11 @@ class PatchFiles {
   void note_recorded();
   // Once it names none.
   void note_dropped();
+  // Stops the reading, and fails those who wait for it.
+  void interrupt() { reader_.request_stop(); }
 
  private:
+  Result<> inherit(std::vector<PatchFile> files, FrameTable& table, const std::stop_token& stop);
   Result<> append(PatchFile& written, std::uint64_t classes);
   void remove_unused();
 

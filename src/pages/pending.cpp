@@ -5,6 +5,7 @@
 #include <shared_mutex>
 
 #include "pages/body_check.h"
+#include "pages/patch_reader.h"
 #include "runtime/task.h"
 
 namespace tideline {
@@ -12,22 +13,41 @@ namespace {
 
 constexpr std::size_t kGlancedAtOnce = 16;
 
+// So many groups are weighed for one choice, so that neither its time nor its memory grows with the data.
+constexpr std::size_t kMostWeighedGroups = 16'384;
+// Others may take the edits' room without a word.
+constexpr Duration kLongestMergerRest = 1s;
+
 struct ShelvedRuns {
   Bytes bytes;
 };
 
+// Of reading and writing these pages of a group; see EditBudget::Merge.
+std::uint32_t cost_of_merging(GroupPages pages) {
+  std::uint32_t cost = 0;
+  for (int last = -1; pages != 0; pages &= pages - 1) {
+    const int at = std::countr_zero(pages);
+    const bool joins = last >= 0 && std::cmp_less_equal(at - last - 1, EditBudget::kMostFilledPages);
+    cost += joins ? at - last : 2;
+    last = at;
+  }
+  return 2 * cost;
+}
+
 }  // namespace
 
 PendingEdits::Slot::Slot(PendingEdits& all, PageId page)
-    : all_(all), page_(page), stripe_(all.stripes_[stripe_of(group_of(page))]), lock_(stripe_.latch) {
+    : all_(all), page_(page), stripe_(all.stripes_[class_of(group_of(page))]), lock_(stripe_.latch) {
   const auto found = stripe_.groups.find(group_of(page));
   group_ = found != stripe_.groups.end() ? found->second.get() : nullptr;
 }
 
-GroupEdits& PendingEdits::Slot::group() {
-  if (group_ != nullptr) return *group_;
-  group_ = (stripe_.groups[group_of(page_)] = std::make_unique<GroupEdits>(group_of(page_))).get();
-  all_.account(0, group_->memory());
+GroupEdits& PendingEdits::Slot::change_group() {
+  if (group_ == nullptr) {
+    group_ = (stripe_.groups[group_of(page_)] = std::make_unique<GroupEdits>(group_of(page_))).get();
+    all_.account(0, group_->memory());
+  }
+  if (!group_->has_news()) stripe_.changed.push_back(static_cast<std::uint32_t>(group_of(page_)));
   return *group_;
 }
 
@@ -58,15 +78,24 @@ Lsn PendingEdits::Slot::oldest() const {
 }
 
 void PendingEdits::Slot::append(const Edit& edit, Lsn position) {
-  const std::size_t before = group().memory();
+  const std::size_t before = change_group().memory();
+  const std::size_t had = bytes();
   group_->append(edit, position);
   stripe_.news += edit.runs.size() + 1;
   all_.account(before, group_->memory());
+  stripe_.inflow.bytes += bytes() - had;
+  stripe_.inflow.edits += 1;
+  stripe_.inflow.chains += had == 0 ? 1 : 0;
+  all_.count_inflow(stripe_);
 }
 
+bool PendingEdits::Slot::takes_more() const { return bytes() < all_.busy_bytes() && all_.has_room(); }
+
 void PendingEdits::Slot::forget() {
-  if (bytes() == 0 && all_.inheriting_.load() == 0) return;
-  const std::size_t before = group().memory();
+  const bool inherited = is_inherited();
+  if (bytes() == 0 && inherited) return;
+  if (!inherited) stripe_.written[group_of(page_)] |= GroupEdits::bit_of(page_);
+  const std::size_t before = change_group().memory();
   group_->forget(GroupEdits::bit_of(page_));
   ++stripe_.news;
   all_.account(before, group_->memory());
@@ -97,8 +126,21 @@ void PendingEdits::account(std::size_t before, std::size_t after) {
     wake_merger();
 }
 
+void PendingEdits::count_inflow(Stripe& stripe) {
+  if (stripe.inflow.bytes < budget_.step() / kGroupClasses) return;
+  const auto [bytes, edits, chains] = std::exchange(stripe.inflow, {});
+  inflow_edits_.fetch_add(edits, std::memory_order_relaxed);
+  inflow_chains_.fetch_add(chains, std::memory_order_relaxed);
+  const std::uint64_t had = inflow_bytes_.fetch_add(bytes, std::memory_order_relaxed);
+  if (had < budget_.step() && had + bytes >= budget_.step()) call_merger();
+}
+
+EditBudget::Inflow PendingEdits::take_inflow() {
+  return {inflow_bytes_.exchange(0), inflow_edits_.exchange(0), inflow_chains_.exchange(0)};
+}
+
 void PendingEdits::wake_merger() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   merge_due_.notify_all();
 }
 
@@ -141,9 +183,9 @@ std::vector<PageId> PendingEdits::pages_past(Lsn position) const {
 }
 
 void PendingEdits::warm(std::span<const PageId> pages) const {
-  for (const PageId page : pages) __builtin_prefetch(&stripes_[stripe_of(group_of(page))], 1);
+  for (const PageId page : pages) __builtin_prefetch(&stripes_[class_of(group_of(page))], 1);
   for (const PageId page : pages) {
-    const Stripe& stripe = stripes_[stripe_of(group_of(page))];
+    const Stripe& stripe = stripes_[class_of(group_of(page))];
     const std::shared_lock lock(stripe.latch);
     if (const auto found = stripe.groups.find(group_of(page)); found != stripe.groups.end())
       GroupEdits::warm(found->second.get());
@@ -152,9 +194,7 @@ void PendingEdits::warm(std::span<const PageId> pages) const {
 
 template <class Visit>
 void PendingEdits::glance_at_groups(std::span<Frame* const> frames, Visit visit) const {
-  const auto stripe_for = [this](PageId page) -> const Stripe& {
-    return stripes_[stripe_of(group_of(page))];
-  };
+  const auto stripe_for = [this](PageId page) -> const Stripe& { return stripes_[class_of(group_of(page))]; };
   for (const Frame* frame : frames) __builtin_prefetch(&stripe_for(frame->id), 1);
   while (!frames.empty()) {
     boost::container::static_vector<std::shared_lock<Latch>, kGlancedAtOnce> locks;
@@ -209,9 +249,10 @@ void PendingEdits::warm_for_shelving(std::span<Frame* const> frames) const {
 }
 
 bool PendingEdits::wait_until_merge_is_due(const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  return merge_due_.wait(lock, stop, [&] { return called_.exchange(false) || crowded() || any_overdue_; }) &&
-         !stop.stop_requested();
+  MutexLock lock(mutex_);
+  (void)merge_due_.wait_for(lock, stop, kLongestMergerRest,
+                            [&] { return called_.exchange(false) || crowded(); });
+  return !stop.stop_requested();
 }
 
 // The disk works least if each group is merged at the same value of its bytes times its age, over its cost.
@@ -220,47 +261,63 @@ std::vector<PageId> PendingEdits::choose_for_merge() {
   constexpr double kTransferPages = 4;  // What one more transfer costs.
   constexpr std::size_t kChosenOneIn = 32;
   struct Candidate {
-    double worth;
-    std::uint64_t group;
+    Lsn born;
+    std::uint32_t group;
     std::uint32_t bytes;
-    std::uint32_t pages;
+    GroupPages pages;
+    float worth = 0;
   };
-  const bool overdue_only = !crowded();
-  if (!any_overdue_.exchange(false) && overdue_only) return {};
   Lsn newest;
   std::vector<Candidate> candidates;
-  for (const bool weighing : {false, true}) {
-    for (const Stripe& stripe : std::span(stripes_).first(weighing ? kStripes : kStripes / 4)) {
-      const std::shared_lock lock(stripe.latch);
-      for (const auto& [number, group] : stripe.groups) {
-        newest = std::max(newest, group->newest());
-        if (!weighing || group->pages() == 0 || (overdue_only && !group->overdue())) continue;
-        const auto age = static_cast<double>(newest.bytes_since(group->born()) + 1);
-        const auto bytes = static_cast<std::uint32_t>(group->memory());
-        const auto pages = static_cast<std::uint32_t>(std::popcount(group->pages()));
-        candidates.push_back({bytes * age / (pages + kTransferPages), number, bytes, pages});
-      }
+  for (std::size_t left = kGroupClasses; left > 0 && candidates.size() < kMostWeighedGroups; --left) {
+    const Stripe& stripe = stripes_.at(next_to_weigh_++ % kGroupClasses);
+    const std::shared_lock lock(stripe.latch);
+    for (const auto& [number, group] : stripe.groups) {
+      newest = std::max(newest, group->newest());
+      if (group->pages() == 0) continue;
+      candidates.push_back({group->born(), static_cast<std::uint32_t>(number),
+                            static_cast<std::uint32_t>(group->memory()), group->pages()});
     }
   }
+  if (candidates.empty()) return {};
+  for (Candidate& one : candidates) {
+    const auto age = static_cast<double>(newest.bytes_since(one.born) + 1);
+    one.worth = static_cast<float>(one.bytes * age / (std::popcount(one.pages) + kTransferPages));
+  }
   const std::size_t count = std::min(candidates.size(), candidates.size() / kChosenOneIn + 4);
-  if (overdue_only && count < candidates.size()) any_overdue_ = true;
   std::ranges::partial_sort(candidates, candidates.begin() + static_cast<std::ptrdiff_t>(count), {},
                             [](const Candidate& one) { return std::pair(-one.worth, one.group); });
-  candidates.resize(count);
-  std::size_t bytes = 0;
-  std::size_t page_count = 1;
-  for (const Candidate& chosen : candidates) bytes += chosen.bytes, page_count += chosen.pages;
-  if (!overdue_only && !budget_.approve_merge(bytes / page_count, memory())) return {};
+  EditBudget::Merge merge;
+  std::vector<std::uint32_t> chosen;
+  for (const Candidate& one : std::span(candidates).first(count)) {
+    merge.bytes += one.bytes;
+    merge.pages += std::popcount(one.pages);
+    merge.cost += cost_of_merging(one.pages);
+    chosen.push_back(one.group);
+  }
+  return budget_.approve(merge, memory()) ? pages_to_merge(chosen) : std::vector<PageId>();
+}
+
+std::vector<PageId> PendingEdits::take_overdue() {
+  std::vector<std::uint32_t> groups;
+  {
+    const MutexLock lock(mutex_);
+    groups.swap(overdue_);
+  }
+  return pages_to_merge(groups);
+}
+
+std::vector<PageId> PendingEdits::pages_to_merge(std::span<const std::uint32_t> groups) {
   std::vector<PageId> pages;
-  for (const Candidate& chosen : candidates) {
-    Stripe& stripe = stripes_[stripe_of(chosen.group)];
+  for (const std::uint32_t number : groups) {
+    Stripe& stripe = stripes_[class_of(number)];
     const std::lock_guard lock(stripe.latch);
-    const auto found = stripe.groups.find(chosen.group);
+    const auto found = stripe.groups.find(number);
     if (found == stripe.groups.end()) continue;
     found->second->start_anew();
-    for_each_page(chosen.group, found->second->pages(), [&](PageId page) { pages.push_back(page); });
+    for_each_page(number, found->second->pages(), [&](PageId page) { pages.push_back(page); });
   }
-  std::ranges::sort(pages);
+  sort_and_deduplicate(pages);
   return pages;
 }
 
@@ -273,73 +330,104 @@ std::size_t PendingEdits::unspilled_bytes() const {
   return bytes;
 }
 
+// It visits only the groups that have changed, since there are millions.
 Result<Lsn> PendingEdits::spill(std::uint64_t first, std::uint64_t count, Bytes& out,
-                                const std::function<Result<>()>& drain) {
+                                const std::function<Result<>(std::size_t)>& drain) {
   Lsn reach;
-  for (std::size_t index = 0; index < kStripes; ++index) {
+  std::vector<std::uint32_t> numbers;
+  std::vector<std::uint32_t> overdue;
+  for (std::size_t index = 0; index < kGroupClasses; ++index) {
     Stripe& stripe = stripes_[index];
     const bool everything = classes_between(first, index) < count;
+    CHECK(!everything || inheritance_.has(index));
     std::unique_lock lock(stripe.latch);
     if (std::exchange(stripe.news, 0) == 0 && !everything) continue;
-    for (auto entry = stripe.groups.begin(); entry != stripe.groups.end();) {
+    numbers.clear();
+    if (everything) {
+      for (const auto& [number, group] : stripe.groups) numbers.push_back(static_cast<std::uint32_t>(number));
+    } else {
+      numbers = stripe.changed;
+    }
+    stripe.changed.clear();
+    for (const std::uint32_t number : numbers) {
+      const auto entry = stripe.groups.find(number);
       GroupEdits& group = *entry->second;
-      if (everything || group.has_news()) {
-        group.spill(everything, out);
-        if (group.pages() != 0) reach = std::max(reach, group.newest());
-        if (group.overdue()) any_overdue_ = true;
+      group.spill(everything, out);
+      if (group.pages() != 0) {
+        reach = std::max(reach, group.newest());
+        if (everything && group.overdue()) overdue.push_back(number);
+      } else {
+        account(group.memory(), 0);
+        stripe.groups.erase(entry);
       }
-      const auto visited = entry++;
-      if (group.pages() != 0) continue;
-      account(group.memory(), 0);
-      stripe.groups.erase(visited);
     }
     lock.unlock();
-    TRY(drain());
+    TRY(drain(index));
   }
-  if (any_overdue_) wake_merger();
+  if (!overdue.empty()) {
+    const MutexLock lock(mutex_);
+    overdue_ = std::move(overdue);  // Any that were not taken will be overdue at their next turn too.
+    called_ = true;
+    merge_due_.notify_all();
+  }
   return reach;
 }
 
-void PendingEdits::inherit(const Source& source) {
-  std::vector<Stripe> earlier(kStripes);
-  const Result<> read = source([&](std::span<const GroupEdits::Piece> pieces) {
-    const std::uint64_t number = pieces.front().group;
-    Stripe& stripe = earlier[stripe_of(number)];
-    std::unique_lock lock(stripe.latch);
-    std::unique_ptr<GroupEdits>& entry = stripe.groups[number];
-    if (!entry) entry = std::make_unique<GroupEdits>(number);
-    GroupEdits& group = *entry;
-    lock.unlock();
-    return group.inherit(pieces);
+bool PendingEdits::inherit(std::size_t group_class, std::span<const GroupEdits::Piece> pieces) {
+  Groups earlier;
+  std::size_t gained = 0;
+  const bool whole = for_each_group(pieces, [&](std::span<const GroupEdits::Piece> own) {
+    auto group = std::make_unique<GroupEdits>(own.front().group);
+    if (!group->inherit(own)) return false;
+    if (group->pages() == 0) return true;
+    gained += group->memory();
+    earlier.emplace(own.front().group, std::move(group));
+    return true;
   });
-  if (!read) failure_ = read.error();
-  // Replay has gone on meanwhile, on several threads, and one would hardly catch up with them.
-  constexpr std::size_t kBytesWorthAThread = kMiB;
-  const std::size_t threads =
-      std::min({memory() / kBytesWorthAThread + 1, cpu_count(), kMostInheritingThreads});
-  (void)parallel_for("patch-reader", threads, read ? kStripes : 0, [&](std::size_t index) -> Result<> {
-    const std::lock_guard lock(stripes_[index].latch);
-    for (auto& [number, group] : earlier[index].groups) {
-      if (group->pages() == 0) continue;
-      std::unique_ptr<GroupEdits>& later = stripes_[index].groups[number];
-      if (later) group->continue_with(*later);
-      account(later ? later->memory() : 0, group->memory());
-      later = std::move(group);
+  if (!whole) return false;
+  Stripe& stripe = stripes_.at(group_class);
+  std::size_t lost = 0;
+  {
+    const std::lock_guard lock(stripe.latch);
+    for (const auto& [number, pages] : std::exchange(stripe.written, {})) {
+      const auto found = earlier.find(number);
+      if (found == earlier.end()) continue;
+      lost += found->second->memory();
+      found->second->forget_spilled(pages);
+      if (found->second->pages() == 0) {
+        earlier.erase(found);
+      } else {
+        gained += found->second->memory();
+      }
     }
-    return {};
-  });
-  inheriting_ = 0;
-  futex_wake(&inheriting_);
+    for (auto& [number, later] : stripe.groups) {
+      std::unique_ptr<GroupEdits>& group = earlier[number];
+      if (!group) {
+        group = std::move(later);
+        continue;
+      }
+      lost += group->memory() + later->memory();
+      group->continue_with(*later);
+      gained += group->memory();
+    }
+    stripe.groups.swap(earlier);
+    if (gained > lost) budget_.accept(memory() + (gained - lost));
+    account(lost, gained);
+    inheritance_.add(group_class);
+  }
+  return true;
 }
 
-Result<> PendingEdits::await_inherited() const {
-  while (inheriting_.load() != 0) futex_wait(inheriting_, 1);
-  if (failure_) return fail(*failure_);
+// All are asked for first, so that their files are read side by side.
+Result<> PendingEdits::await_inherited(std::span<const PagePin> pins) {
+  if (inheritance_.is_complete()) return {};
+  for (const PagePin& pin : pins) {
+    if (!pin.frame().loaded()) inheritance_.want(class_of(group_of(pin.id())));
+  }
+  for (const PagePin& pin : pins) {
+    if (!pin.frame().loaded()) TRY(await_inherited(pin.id()));
+  }
   return {};
-}
-
-std::optional<Error> PendingEdits::failure() const {
-  return inheriting_.load() == 0 ? failure_ : std::nullopt;
 }
 
 }  // namespace tideline

@@ -13,6 +13,7 @@
 #include "pages/access.h"
 #include "pages/edit_budget.h"
 #include "pages/group_edits.h"
+#include "pages/inherited_edits.h"
 #include "runtime/sync.h"
 
 namespace tideline {
@@ -43,15 +44,14 @@ class PendingEdits {
   struct alignas(64) Stripe {
     mutable Latch latch;
     Groups groups;
-    std::size_t news = 0;  // About the bytes that the next spill takes.
+    std::size_t news = 0;                // About the bytes that the next spill takes.
+    std::vector<std::uint32_t> changed;  // The groups that have those.
+    EditBudget::Inflow inflow;           // Not yet counted in `inflow_`.
+    // Until its stored edits are back: the pages for which those no longer count.
+    boost::unordered_flat_map<std::uint64_t, GroupPages> written;
   };
 
  public:
-  // The groups fall into this many classes, which take turns to be spilled whole.
-  static constexpr std::uint64_t kClasses = 1024;
-  // More would only contend for the heap's growth.
-  static constexpr std::size_t kMostInheritingThreads = 8;
-
   // Sole access to one page's edits, while it lives.
   class Slot {
    public:
@@ -65,13 +65,18 @@ class PendingEdits {
     // As apply_edit(), for each; see may_mend(). Edits that a whole page has already are forgotten.
     [[nodiscard]] bool apply(char* page, bool torn, Lsn consistent_at);
     void append(const Edit& edit, Lsn position);
+    // Whether those from before the cache opened are among them.
+    [[nodiscard]] bool is_inherited() const { return all_.inheritance_.has(class_of(group_of(page_))); }
+    // Whether a primary may append an edit without having read the page.
+    [[nodiscard]] bool takes_more() const;
     // Once the page is written.
     void forget();
     // For a caller that reads the page afterwards.
     [[nodiscard]] Bytes copy() const;
 
    private:
-    GroupEdits& group();
+    // The group, which the next spill will then visit.
+    GroupEdits& change_group();
 
     PendingEdits& all_;
     const PageId page_;
@@ -87,7 +92,8 @@ class PendingEdits {
     return edit.clears || position <= consistent_at;
   }
 
-  explicit PendingEdits(std::uint64_t most_bytes) : budget_(most_bytes) {}
+  PendingEdits(std::size_t cache_bytes, std::size_t most_bytes, EditBudget::Others others)
+      : budget_(cache_bytes, most_bytes, std::move(others)) {}
 
   void assume(EditBudget::Role role) {
     budget_.assume(role, memory());
@@ -113,45 +119,48 @@ class PendingEdits {
   // The same, as it was at the last step up or down. The frames make way for that.
   [[nodiscard]] const std::atomic<std::size_t>& reserved() const { return reserved_; }
   [[nodiscard]] bool crowded() const { return memory() > budget_.merge_above(); }
+  // By how much.
+  [[nodiscard]] std::size_t backlog() const {
+    const std::size_t held = memory();
+    return held - std::min(held, budget_.merge_above());
+  }
   [[nodiscard]] std::size_t busy_bytes() const { return budget_.busy_bytes(); }
   [[nodiscard]] bool full() const { return memory() > budget_.most(); }
-  // Also returns once after call_merger(), and each time that reserved() has risen.
+  [[nodiscard]] bool has_room() const { return budget_.has_room(memory()); }
+  [[nodiscard]] EditBudget& budget() { return budget_; }
+  // Also returns once after call_merger(), each time that reserved() has risen or a step of edits has come,
+  // and now and then. False at a stop.
   [[nodiscard]] bool wait_until_merge_is_due(const std::stop_token& stop);
   void call_merger() {
     called_ = true;
     wake_merger();
   }
-  // The pages that are most worth writing now, sorted. None if nothing is due.
+  // Whether a step of edits has come since the last take_inflow().
+  [[nodiscard]] bool has_inflow() const { return inflow_bytes_ >= budget_.step(); }
+  [[nodiscard]] EditBudget::Inflow take_inflow();
+  // The pages that are most worth writing, sorted. None if they should be left. One caller at a time.
   [[nodiscard]] std::vector<PageId> choose_for_merge();
+  // The pages that were spilled so often that they are better written, sorted.
+  [[nodiscard]] std::vector<PageId> take_overdue();
 
   // For the patch files.
 
   [[nodiscard]] std::size_t unspilled_bytes() const;
-  // Appends pieces to `out` with all that is new, and all of the `count` classes from `first` on. Calls
-  // `drain` in between. Gives a position that no edit in them is past.
+  // Appends pieces to `out` with all that is new, and all of the `count` classes from `first` on, which must
+  // be inherited. Calls `drain` after each class that may have some. Gives a position that no edit in them is
+  // past.
   [[nodiscard]] Result<Lsn> spill(std::uint64_t first, std::uint64_t count, Bytes& out,
-                                  const std::function<Result<>()>& drain);
-  [[nodiscard]] static bool is_among_classes(std::uint64_t group, std::uint64_t first, std::uint64_t count) {
-    return classes_between(first, stripe_of(group)) < count;
-  }
-  // Gets some pieces of one group, oldest first.
-  using Take = std::function<bool(std::span<const GroupEdits::Piece>)>;
-  // Calls `take` with what was spilled before the cache opened, and with each group's in order.
-  using Source = std::function<Result<>(const Take& take)>;
-  // Call it once. Meanwhile edits may be appended and forgotten. All else must await_inherited() first.
-  void inherit(const Source& source);
-  [[nodiscard]] Result<> await_inherited() const;
-  [[nodiscard]] std::optional<Error> failure() const;
+                                  const std::function<Result<>(std::size_t group_class)>& drain);
+  // Takes what a class spilled before the cache opened, as PatchReader gives it. False if it is malformed.
+  // Until then the edits of its pages may be appended, forgotten and spilled. All else must wait.
+  [[nodiscard]] bool inherit(std::size_t group_class, std::span<const GroupEdits::Piece> pieces);
+  [[nodiscard]] InheritedEdits& inheritance() { return inheritance_; }
+  [[nodiscard]] Result<> await_inherited() { return inheritance_.await_all(); }
+  [[nodiscard]] Result<> await_inherited(PageId page) { return inheritance_.await(class_of(group_of(page))); }
+  [[nodiscard]] Result<> await_inherited(std::span<const PagePin> pins);
+  [[nodiscard]] std::optional<Error> failure() const { return inheritance_.failure(); }
 
  private:
-  static constexpr std::size_t kStripes = kClasses;
-
-  [[nodiscard]] static std::size_t stripe_of(std::uint64_t group) { return group * 0x9E3779B97F4A7C15 >> 54; }
-  static_assert(kStripes == 1U << (64 - 54));
-  [[nodiscard]] static std::uint64_t classes_between(std::uint64_t first, std::size_t stripe) {
-    return (stripe + kClasses - first % kClasses) % kClasses;
-  }
-
   struct Found {
     PageId page;
     const GroupEdits* group;
@@ -161,18 +170,24 @@ class PendingEdits {
   template <class Visit>
   void glance_at_groups(std::span<Frame* const> frames, Visit visit) const;
   void account(std::size_t before, std::size_t after);
+  void count_inflow(Stripe& stripe);
   void wake_merger();
+  // Of these groups, which begin to age anew.
+  [[nodiscard]] std::vector<PageId> pages_to_merge(std::span<const std::uint32_t> groups);
 
   EditBudget budget_;
-  std::array<Stripe, kStripes> stripes_;
+  std::array<Stripe, kGroupClasses> stripes_;
+  InheritedEdits inheritance_;
   alignas(64) std::atomic<std::size_t> memory_ = 0;
-  alignas(64) std::atomic<std::uint32_t> inheriting_ = 1;
-  std::atomic<std::size_t> reserved_ = 0;
+  std::atomic<std::uint64_t> inflow_bytes_ = 0;
+  std::atomic<std::uint64_t> inflow_edits_ = 0;
+  std::atomic<std::uint64_t> inflow_chains_ = 0;
+  alignas(64) std::atomic<std::size_t> reserved_ = 0;
   std::atomic<bool> called_ = false;
-  std::optional<Error> failure_;  // Set while inheriting.
-  std::atomic<bool> any_overdue_ = false;
+  std::size_t next_to_weigh_ = 0;  // A stripe.
   Mutex mutex_;
   CondVar merge_due_;
+  std::vector<std::uint32_t> overdue_ GUARDED_BY(mutex_);
 };
 
 }  // namespace tideline

@@ -28,7 +28,7 @@ std::uint32_t checksum_of(PageId page, ByteView stored) {
 // A change is in a frame, or else among the pending edits, or else in the files. Nothing here trusts that
 // stubs have heard of it.
 bool is_at(PageCache::Parts& parts, const PendingEdits::Slot& slot, PageId page, Lsn position) {
-  if (parts.table.find(page)) return false;
+  if (parts.table.find(page) || !slot.is_inherited()) return false;
   if (slot.bytes() != 0) return slot.newest() == position;
   const Result<PageVersion> version = parts.files->version_of(page);
   return version && version->exact && version->position == position;
@@ -100,14 +100,14 @@ bool Stubs::is_current(PageId page, const Stub& stub, Bytes* edits) {
   return true;
 }
 
-bool Stubs::takes_edits() const { return !parts_.pending.full(); }
+bool Stubs::takes_edits() const { return parts_.pending.has_room(); }
 
 // The slot is held from before the record has a place in the log until the edit is pending. A load ends under
 // it, and a checkpoint takes it after it has picked its goal, so neither misses the edit (I4).
 bool Stubs::commit(PageCache& cache, const Edit& edit, Stub& after, bool useful,
                    const std::function<void(Change&)>& also) {
   PendingEdits::Slot slot(parts_.pending, edit.page);
-  if (!is_at(parts_, slot, edit.page, after.position)) return false;
+  if (!slot.takes_more() || !is_at(parts_, slot, edit.page, after.position)) return false;
   Change change(cache);
   also(change);
   change.include(edit);

@@ -43,7 +43,7 @@ Result<> store_batch(PageCache::Parts& parts, std::span<const PageId> pages, Byt
 
 Result<bool> vacate_page(PageCache& cache, PageId id) {
   PageCache::Parts& parts = cache.parts();
-  TRY(parts.pending.await_inherited());
+  TRY(parts.pending.await_inherited(id));
   const auto dirty = [](const PagePin& pin) { return pin && pin.frame().dirty(); };
   if (!dirty(parts.table.find(id)) && !parts.pending.holds(id) && TRY(parts.files->version_of(id)).hole)
     return false;

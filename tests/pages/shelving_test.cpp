@@ -1,4 +1,5 @@
 // Dirty pages that leave the cache unwritten.
+#include "pages/parts.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
 #include "support/page_load.h"
@@ -37,6 +38,47 @@ TEST(Shelving, GivesWayToWritesAsItsMemoryRunsOut) {
   EXPECT_LE(node.cache->statistics().pending_bytes, options.pending_bytes());
   EXPECT_GT(node.cache->statistics().pages_written, 0);
   EXPECT_LT(node.cache->statistics().pages_written, 5 * kPages);
+}
+
+TEST(Merging, TakesAPrimarysEditsWhereItsGroupsAreFull) {
+  TestStorage node({.cache_bytes = 8 * kMiB, .redo_time = 1h});
+  node.lead();
+  make_files_hold_all(node);
+  std::mt19937_64 random(5);
+  for (int round = 0; round < 100; ++round) {
+    touch_pages(*node.cache, random, kAll, 500);
+    ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+    while (node.cache->statistics().merge_backlog_bytes > 0) sleep_for(1ms);
+  }
+  const PageStatistics counts = node.cache->statistics();
+  EXPECT_GT(counts.pages_written, 0);
+  EXPECT_GT(counts.pages_merged, counts.pages_written / 3 * 2);
+  const auto expected = contents_of(*node.cache, kPages);
+  node.crash();
+  node.lead();
+  EXPECT_EQ(contents_of(*node.cache, kPages), expected);
+}
+
+// Of the pages between those with edits, some were written before and some never.
+TEST(Merging, FillsOnlyShortGapsOfPagesThatAreInTheirPlace) {
+  const PageOptions options{.cache_bytes = 64 * kMiB, .redo_time = 1h};
+  TestStorage node(options);
+  node.lead();
+  std::mt19937_64 random(6);
+  for (const std::uint64_t page : {0, 1, 2, 4, 5, 6, 7, 8})
+    touch_pages(*node.cache, random, {PageId{page}, 1}, 1);
+  ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+  must(node.cache->checkpoint());
+  const std::uint64_t written = node.cache->statistics().pages_written;
+  PendingEdits& pending = node.cache->parts().pending;
+  for (const std::uint64_t page : {0, 2, 4, 8}) {
+    touch_pages(*node.cache, random, {PageId{page}, 1}, 1);
+    ASSERT_TRUE(pending.shelve(must(node.cache->pin(PageId{page}))));
+  }
+  const auto expected = contents_of(*node.cache, 9);
+  must(node.cache->parts().merger.merge(std::array{PageId{0}, PageId{2}, PageId{4}, PageId{8}}, {}));
+  EXPECT_EQ(node.cache->statistics().pages_written - written, 5);
+  EXPECT_EQ(must(node.cache->source().digest({PageId{0}, 9})), expected);
 }
 
 TEST(Merging, KeepsAStandbysEditsWithinTheirMemoryWithSeveralForEachWrite) {

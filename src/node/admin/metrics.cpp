@@ -162,6 +162,10 @@ void add_storage(Metrics& metrics, const NodeStatus& status) {
               stubs.rewrites);
   metrics.add("stubs_wrong_total", "Stubs that failed a check, and were not used.", stubs.wrong);
   metrics.add("pages_written_total", "Pages written to disk.", status.pages.pages_written);
+  metrics.add("pages_merged_total", "Pages whose edits were written together with their neighbours'.",
+              status.pages.pages_merged);
+  metrics.add("merge_backlog_bytes", "Edits beyond their share of the cache, which wait for the disk.",
+              status.pages.merge_backlog_bytes);
   metrics.add("pages_logged_total", "Pages of large values that stayed in the log, and were not written.",
               status.pages.pages_logged);
   metrics.add("pages_checked_total", "Pages compared in the background.", status.pages_checked);

@@ -328,7 +328,7 @@ const std::vector<Setting>& settings() {
     {"Scheduled backups", "verify_sql_file", path(&C::verify_sql_file), "Checks for that copy, as for `backup verify --sql`."},
 
     {"Memory and disk", "cache_size", size(&C::cache_size, 16 * kMiB), "The page cache, with its bookkeeping. Part of it holds pages compressed, when that spares reads.", kAtRestart},
-    {"Memory and disk", "edit_memory", size(&C::edit_memory, 0), "The most of `cache_size` that may keep small changes, so that a page is written once for many. A primary uses up to a third of it. 0, and the limit, is three quarters.", kAtRestart},
+    {"Memory and disk", "edit_memory", size(&C::edit_memory, 0), "The most of `cache_size` that may keep small changes, so that a page is written once for many. A node takes as much of it as pays. 0, and the limit, is three quarters.", kAtRestart},
     {"Memory and disk", "leaf_stubs", one_of(&C::leaf_stubs, {"on", "off", "checked"}), "Whether rows are inserted without reading their pages, with the help of a summary in memory. `checked` reads them all the same, and stops the node if a summary is wrong.", kAtRestart},
     {"Memory and disk", "query_memory", size(&C::query_memory, 64 * kMiB), "All that clients' statements, plans and cursors may hold. 0 is a quarter of `cache_size`, and at least 1 GiB.", kAtRestart},
     {"Memory and disk", "log_buffer", size(&C::log_buffer, 4 * kMiB), "Recent log kept in memory.", kAtRestart},

@@ -1,0 +1,116 @@
+#include "pages/edit_budget.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "runtime/task.h"
+
+namespace tideline {
+namespace {
+
+// Limits on pins go by the frames. So a primary's edits pass a third of their most only while this is left.
+constexpr std::size_t kPrimaryFrameBytes = 64 * kMiB;
+constexpr std::size_t kSingleWriteCost = 2;
+// Groups whose merge costs more for each page than this are *sparse*.
+constexpr std::size_t kMostPageCost = 3;
+// A page that is in memory is written alone if that frees so many times what a merge would.
+constexpr std::size_t kSingleWriteFactor = 2;
+
+}  // namespace
+
+EditBudget::EditBudget(std::size_t cache_bytes, std::size_t most, Others others)
+    : most_(most),
+      most_on_primary_(std::clamp(cache_bytes - std::min(cache_bytes, kPrimaryFrameBytes), most / 3, most)),
+      step_(most / 64 + 1),
+      others_(std::move(others)),
+      share_(most) {}
+
+// A new primary keeps what it has, since a failover is no time for a burst of merges.
+void EditBudget::assume(Role role, std::size_t memory) {
+  if (role <= role_) return;
+  role_ = role;
+  share_ = std::max(memory + step_, role == Role::kPrimary ? most_ / 3 : most_ / 12);
+}
+
+void EditBudget::accept(std::size_t memory) { raise_to(share_, memory + step_); }
+
+std::size_t EditBudget::most() const { return most_ - std::min(others_(), most_ / 4 * 3); }
+
+// What lies above the usual mark takes a burst of edits, or a bad spell of the disk.
+EditBudget::Marks EditBudget::marks() const {
+  const std::size_t most = role_ == Role::kPrimary ? std::min(this->most(), most_on_primary_) : this->most();
+  const std::size_t usual = std::min(share_.load(std::memory_order_relaxed), most - most / 16);
+  const std::size_t top = std::min(usual + usual / 4, most);
+  return {usual, top - (top - usual) / 4, top};
+}
+
+std::size_t EditBudget::merge_above() const {
+  return groups_are_sparse_.load(std::memory_order_relaxed) ? marks().forced : marks().usual;
+}
+
+// Replay waits for room among the edits, so a standby's merger always presses.
+bool EditBudget::is_pressing(std::size_t memory) const {
+  const Marks at = marks();
+  return memory > (role_ == Role::kPrimary ? at.usual + (at.forced - at.usual) / 2 : at.usual);
+}
+
+// Where groups are sparse, ever shorter chains end in a write as the room runs out, until they leave as fast
+// as they come. Such a write needs no read, and a merge does.
+std::size_t EditBudget::shelving_limit(std::size_t memory) const {
+  if (role_ != Role::kPrimary) return memory < most() ? busy_bytes() : 0;
+  const Marks at = marks();
+  if (memory >= at.forced) return 0;
+  const std::size_t yield = yield_.load(std::memory_order_relaxed);
+  if (yield != 0 && memory + step_ > at.usual) return std::min(kSingleWriteFactor * yield, kMostPageBytes);
+  if (memory <= at.usual) return kMostPageBytes;
+  constexpr double kHalvings = 7;
+  const double pressure = static_cast<double>(memory - at.usual) / static_cast<double>(at.forced - at.usual);
+  return static_cast<std::size_t>(kMostPageBytes * std::exp2(-kHalvings * pressure));
+}
+
+// Four times the usual, or twice where that is much. See journal/taking-log-in.md.
+void EditBudget::note_yield(std::size_t page_bytes) {
+  const std::size_t busy = std::max(std::min(4 * page_bytes, kMostPageBytes / 2), 2 * page_bytes);
+  busy_bytes_ = std::clamp(busy, kMostEvictedBytes / 2, kMostPageBytes);
+}
+
+bool EditBudget::approve(const Merge& merge, std::size_t memory) {
+  if (role_ == Role::kCatchingUp) return true;
+  const std::size_t page_bytes = merge.bytes / (merge.pages + 1);
+  note_yield(page_bytes);
+  const Marks at = marks();
+  if (role_ == Role::kPrimary) {
+    const bool sparse = merge.cost > kMostPageCost * merge.pages;
+    groups_are_sparse_ = sparse;
+    yield_ = sparse ? 0 : kSingleWriteCost * merge.bytes / (merge.cost + 1);
+    return !sparse || memory > at.forced;
+  }
+  if (page_bytes > 2 * kMostEvictedBytes) share_ = std::max(at.usual - std::min(at.usual, step_), most_ / 12);
+  if (page_bytes >= kMostEvictedBytes || memory + step_ > most() - most() / 16) return true;
+  share_ = memory + step_;
+  return false;
+}
+
+// With M bytes, an edit begins a chain with a chance of about 1 / (1 + kM). So one more byte spares the
+// chains, times the share of the edits that joined one, over M. A write of one page and a read cost alike,
+// and so does a page of a merge.
+void EditBudget::rebalance(const Inflow& inflow, double reads_a_byte, std::size_t memory) {
+  constexpr double kRemembered = 0.75;
+  constexpr double kLeastGain = 1.25;
+  edits_lately_ = edits_lately_ * kRemembered + static_cast<double>(inflow.edits);
+  chains_lately_ = chains_lately_ * kRemembered + static_cast<double>(inflow.chains);
+  reads_lately_ = reads_lately_ * kRemembered + reads_a_byte;
+  groups_are_sparse_ = false;  // The merger looks again.
+  if (role_ != Role::kPrimary) return;
+  const double writes_a_byte =
+      chains_lately_ * (1 - chains_lately_ / (edits_lately_ + 1)) / static_cast<double>(memory + step_);
+  const std::size_t usual = marks().usual;
+  if (memory + step_ < usual) return;  // The mark decides nothing yet.
+  if (writes_a_byte > kLeastGain * reads_lately_) {
+    share_ = usual + step_;
+  } else if (reads_lately_ > kLeastGain * writes_a_byte) {
+    share_ = std::max(usual - std::min(usual, step_), most_ / 6);
+  }
+}
+
+}  // namespace tideline
