@@ -24,6 +24,7 @@ constexpr Duration kLazyFlushDelay = 1ms;
 constexpr std::uint64_t kLazyFlushBytes = 512 * kKiB;
 // So much may be shipped without waiting for the flush that is under way.
 constexpr std::uint64_t kShippingBytes = 128 * kKiB;
+constexpr int kMarkSamples = 8;
 constexpr Duration kFullDiskRetry = 50ms;
 constexpr std::size_t kScanBytes = 2 * kMiB;
 constexpr std::size_t kVerifyBytes = 2 * kMaxRecordBytes;  // Still in the processor's cache from the copy.
@@ -48,8 +49,12 @@ std::unexpected<Error> files_end_early(const Segments& segments, Lsn reached) {
               segments.extent().end);
 }
 
+Lsn vouched_end(const ControlState& state) {
+  return std::max({state.log_start, state.log_reached, state.redo, state.ceiling});
+}
+
 Result<Lsn> find_end(const Segments& segments, const ControlState& state) {
-  const Lsn vouched = std::max({state.log_start, state.log_reached, state.redo, state.ceiling});
+  const Lsn vouched = vouched_end(state);
   if (vouched > state.log_start && segments.extent().end < vouched) return files_end_early(segments, vouched);
   Lsn end = vouched;
   const AlignedBuffer buffer(kScanBytes, AlignedBuffer::Pages::kSmall);
@@ -167,6 +172,7 @@ class SegmentedLog final : public Log {
     TRY(drain());
     const auto frozen = keeper_.freeze_positions();
     const std::lock_guard lock(flush_mutex_);
+    if (marked() < flushed_.get()) TRY(store_mark(flushed_.get()));
     ControlState before = control_.state();
     also(before);
     const Lsn cut = std::min(end(), before.history.fork_from(history));
@@ -225,6 +231,12 @@ class SegmentedLog final : public Log {
     witness_ = std::move(witness);
     return {};
   }
+
+  void let_marks_wait(bool late) override {
+    if (late_marks_.exchange(late) && !late) ring_.wake(true);
+  }
+  Lsn marked() const override { return marked_; }
+  Duration mark_time() const override { return mark_time_; }
 
   Result<std::size_t> read(Lsn from, Lsn limit, ByteSpan into) override {
     if (from < start()) return gone(from);
@@ -368,6 +380,7 @@ class SegmentedLog final : public Log {
     history_ = std::make_shared<const History>(history);
     timeline_ = history.timeline_from(end());
     witness_ = nullptr;
+    late_marks_ = false;
   }
 
   FlushMark mark_at(Lsn durable) const { return {shared_history()->timeline_until(durable), durable}; }
@@ -377,6 +390,7 @@ class SegmentedLog final : public Log {
     recent_from_ = Lsn();
     unforged_from_ = Lsn::max();
     saved_.reset(std::min(saved_.get(), end));
+    marked_ = end;
     flushed_.reset(end);
     written_.reset(end);
     disk_.forget();
@@ -412,14 +426,29 @@ class SegmentedLog final : public Log {
         if (!done || pause > Duration()) sleep_for(done ? pause : kFullDiskRetry, stop);
         continue;
       }
+      const Instant mark_due = this->mark_due();
+      if (mark_due != kNever && mark_due <= now()) {
+        const bool done = went_through(store_mark(flushed));
+        if (done) notify(&LogObserver::on_flushed, flushed);
+        lock.unlock();
+        if (!done) sleep_for(kFullDiskRetry, stop);
+        continue;
+      }
       lock.unlock();
       if (pending == 0) due = kNever;
-      ring_.sleep(pending > 0 ? LogRing::WakeOn::kUrgentRecord : LogRing::WakeOn::kAnyRecord, due, [&] {
+      const auto wake_on = pending > 0 ? LogRing::WakeOn::kUrgentRecord : LogRing::WakeOn::kAnyRecord;
+      ring_.sleep(wake_on, std::min(due, mark_due), [&] {
         const std::lock_guard relock(flush_mutex_);
-        return stop.stop_requested() || ring_.urgent() != urgent ||
+        return stop.stop_requested() || ring_.urgent() != urgent || this->mark_due() != mark_due ||
                (pending == 0 && ring_.follow_links() != flushed_.get());
       });
     }
+  }
+
+  // When a mark goes alone.
+  Instant mark_due() const {
+    if (marked() >= flushed_.get()) return kNever;
+    return late_marks_ ? flushed_at_ + longest_mark_delay(mark_time()) : flushed_at_;
   }
 
   // A record before a commit is usually a memcpy away from being filled, and a flush takes far longer.
@@ -438,6 +467,14 @@ class SegmentedLog final : public Log {
   }
 
   // False when the disk is full.
+  bool went_through(const Result<>& stored) {
+    if (!stored && stored.error().code != ErrorCode::kDiskFull) panic(stored.error().message);
+    if (!stored && !stalled_)
+      report_error("log.disk_full", "commits wait for space: {}", stored.error().message);
+    stalled_ = !stored;
+    return stored.has_value();
+  }
+
   bool flush(Lsn from, Lsn to) {
     written_.raise(to);
     notify(&LogObserver::on_written, to);
@@ -445,12 +482,9 @@ class SegmentedLog final : public Log {
     Result<> stored = store_blocks(from, to);
     // Or an empty folder, such as a bare mount point, would pass for this log.
     if (stored && from <= start()) stored = record_reach(to);
-    if (!stored && stored.error().code != ErrorCode::kDiskFull) panic(stored.error().message);
-    if (!stored && !stalled_)
-      report_error("log.disk_full", "commits wait for space: {}", stored.error().message);
-    stalled_ = !stored;
-    if (!stored) return false;
-    flush_time_ = flush_time_.load() + (now() - began);
+    if (!went_through(stored)) return false;
+    flushed_at_ = now();
+    flush_time_ = flush_time_.load() + (flushed_at_ - began);
     ++flushes_;
     flushed_.raise(to);
     notify(&LogObserver::on_flushed, to);
@@ -467,9 +501,23 @@ class SegmentedLog final : public Log {
     std::fill_n(store_raw(padded.data(), partial), padded.size() - partial.size(), 0);
     const auto [first, wrapped] = ring_.view(block_start(from), last);
     const std::array parts{first, wrapped, view_of(padded)};
-    const FlushMark mark = mark_at(std::max(to, once_flushed()));
-    while (!TRY(segments_->write(block_start(from), parts, mark))) TRY(keeper_.cover(block_end(to), true));
-    return witness_ ? witness_(mark) : Result<>();
+    const auto earlier = marked() < from ? std::optional(mark_for(from)) : std::nullopt;
+    while (!TRY(segments_->write(block_start(from), parts, earlier))) TRY(keeper_.cover(block_end(to), true));
+    if (earlier) marked_ = from;
+    return late_marks_ && !witness_ && segments_->may_mark_later() ? Result<>() : store_mark(to);
+  }
+
+  // A mark that was found past the log's end must stay, since it shows damage.
+  FlushMark mark_for(Lsn durable) const { return mark_at(std::max(durable, once_flushed())); }
+
+  Result<> store_mark(Lsn durable) {
+    const Instant began = now();
+    const FlushMark mark = mark_for(durable);
+    TRY(segments_->mark_last_write(mark));
+    mark_time_ = mark_time() + (now() - began - mark_time()) / kMarkSamples;
+    if (witness_) TRY(witness_(mark));
+    marked_ = durable;
+    return {};
   }
 
   void notify(void (LogObserver::*event)(Lsn), Lsn position) {
@@ -496,8 +544,12 @@ class SegmentedLog final : public Log {
   Mutex observer_mutex_;
   LogObserver* observer_ = nullptr;  // Guarded by observer_mutex_.
 
-  Mutex flush_mutex_;  // Held through each flush, cut and restart.
-  Witness witness_;    // Guarded by flush_mutex_.
+  Mutex flush_mutex_;   // Held through each flush, cut and restart.
+  Witness witness_;     // Guarded by flush_mutex_.
+  Instant flushed_at_;  // The same.
+  std::atomic<bool> late_marks_ = false;
+  std::atomic<Lsn> marked_;
+  std::atomic<Duration> mark_time_{};
   AlignedBuffer last_block_{kDirectAlignment};
   std::atomic<bool> stalled_ = false;
   std::atomic<std::uint64_t> flushes_ = 0;
@@ -526,6 +578,9 @@ Result<std::unique_ptr<Log>> Log::open(Control& control, const LogOptions& optio
     if (mark.durable > segments->extent().end) return files_end_early(*segments, mark.durable);
     segments->note_written(mark.durable);
   }
+  // All that it finds will be acknowledged as marked.
+  if (end > std::max(vouched_end(state), reach_under(state.history, mark)))
+    TRY(segments->mark_found(end, {state.history.timeline_until(end), end}));
   TRY(cut_abandoned_files(control.kept().files().folder(), state.history));
   TRY(segments->remove_strays(state.log_start));
   auto log = std::make_unique<SegmentedLog>(control, std::move(segments), end, mark, options);

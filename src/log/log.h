@@ -1,6 +1,6 @@
 // A node's log: a ring in memory in front of segment files, flushed in groups by one thread.
 //
-//   saved <= flushed <= written <= end, and each is a record boundary.
+//   saved, marked <= flushed <= written <= end, and each is a record boundary.
 //
 // A primary appends and a standby receives. Thread-safe, except where noted.
 #pragma once
@@ -132,6 +132,14 @@ class Log : public LogSource {
   // stored its mark elsewhere. It hears at once of the flushes so far. Null ends that.
   using Witness = std::function<Result<>(FlushMark)>;
   [[nodiscard]] virtual Result<> set_witness(Witness witness) = 0;
+
+  // A flush then ends without its mark, which comes with the next one, or alone after a short pause. That
+  // spares each flush a sync. A new history ends it, and so does a witness.
+  virtual void let_marks_wait(bool late) = 0;
+  // How far flushes have their marks. The observer hears of a rise as of a flush.
+  [[nodiscard]] virtual Lsn marked() const = 0;
+  // How long a mark has lately taken by itself.
+  [[nodiscard]] virtual Duration mark_time() const = 0;
 
   // Fills `into` with log as it is stored: not verified, nor cut at records. It must end by written().
   [[nodiscard]] virtual Result<> read_raw(Lsn from, ByteSpan into) = 0;

@@ -218,7 +218,7 @@ Result<Lsn> Segments::find_bad_sector(Lsn from, Lsn to) const {
   return to;
 }
 
-Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts, FlushMark mark) {
+Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts, std::optional<FlushMark> earlier) {
   Lsn until = from;
   for (const ByteView part : parts) until = until + part.size();
   {
@@ -227,7 +227,7 @@ Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts, FlushMar
     written_until_ = std::max(written_until_, until);
   }
   std::vector<iovec> pieces;
-  std::vector<Extent> filled;
+  filled_.clear();
   while (from < until) {
     if (from < current_.start || from >= current_.end) {
       const std::optional<Extent> segment = find(from);
@@ -249,16 +249,34 @@ Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts, FlushMar
       part_end = part_start;
     }
     const Transfer transfer{&current_file_, kHeaderBytes + from.bytes_since(current_.start), pieces};
-    TRY(write_all({&transfer, 1}));
+    if (earlier) {
+      HeaderBlock header;
+      fill_header(header, current_, std::exchange(earlier, std::nullopt));
+      const iovec block{header.bytes.data(), header.bytes.size()};
+      TRY(write_all(std::array{transfer, Transfer{&current_file_, 0, {&block, 1}}}));
+    } else {
+      TRY(write_all({&transfer, 1}));
+    }
     from = stop;
     if (from != until && from != current_.end) continue;
     TRY(fault_point("log.sync"));
     TRY(current_file_.sync());
-    if (from != until) filled.push_back(current_);
+    if (from == current_.end) filled_.push_back(current_);
   }
-  for (const Extent segment : filled) TRY(store_mark(TRY(open_checked(segment, true)), segment, mark));
-  TRY(store_mark(current_file_, current_, mark));
   return true;
+}
+
+Result<> Segments::mark_last_write(FlushMark mark) {
+  for (const Extent segment : filled_) {
+    if (segment.start != current_.start) TRY(store_mark(TRY(open_checked(segment, true)), segment, mark));
+  }
+  return store_mark(current_file_, current_, mark);
+}
+
+Result<> Segments::mark_found(Lsn end, FlushMark mark) const {
+  const std::optional<Extent> segment = find(Lsn(end.offset() - 1));
+  CHECK(segment.has_value());
+  return store_mark(TRY(open_checked(*segment, true)), *segment, mark);
 }
 
 Result<> Segments::sync(Lsn from, Lsn to) const {

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/ids.h"
 #include "log/bin.h"
@@ -56,9 +57,16 @@ class Segments {
   [[nodiscard]] Result<std::size_t> read(Lsn from, ByteSpan into) const;
   // The first block that cannot be read, or `to`.
   [[nodiscard]] Result<Lsn> find_bad_sector(Lsn from, Lsn to) const;
-  // Durable on return. False, having written nothing, if the chain is too short. The mark then goes into the
-  // header of each segment that was written, under a sync of its own.
-  [[nodiscard]] Result<bool> write(Lsn from, std::span<const ByteView> parts, FlushMark mark);
+  // Durable on return. False, having written nothing, if the chain is too short. The mark of an `earlier`
+  // write, which ended in the segment of `from`, goes under the same sync.
+  [[nodiscard]] Result<bool> write(Lsn from, std::span<const ByteView> parts,
+                                   std::optional<FlushMark> earlier);
+  // Into the header of each segment of the last write, under a sync of its own.
+  [[nodiscard]] Result<> mark_last_write(FlushMark mark);
+  // Not if that write filled a segment, which could be retired before the mark came.
+  [[nodiscard]] bool may_mark_later() const { return filled_.empty(); }
+  // For log that an earlier run wrote, and `end` ends.
+  [[nodiscard]] Result<> mark_found(Lsn end, FlushMark mark) const;
   [[nodiscard]] Result<> sync(Lsn from, Lsn to) const;
 
   // Adds a segment of about `size`, from the bin if it has one, unless the chain reaches `until` by now.
@@ -104,6 +112,7 @@ class Segments {
 
   Extent current_;  // The writer's.
   File current_file_;
+  std::vector<Extent> filled_;  // By the last write.
 };
 
 }  // namespace tideline

@@ -30,6 +30,11 @@ void Quorum::count(std::vector<std::string> members, std::function<void(Lsn)> sa
   if (only_self_ && !confirmed_.closed()) confirmed_.raise(Lsn(newest_ticket()));
 }
 
+void Quorum::allow_late_marks(bool allowed) {
+  const std::lock_guard lock(mutex_);
+  late_marks_allowed_ = allowed;
+}
+
 bool Quorum::awaits(const std::string& seat) const {
   const std::lock_guard lock(mutex_);
   return counted_.empty() || contains(counted_, seat);
@@ -38,6 +43,7 @@ bool Quorum::awaits(const std::string& seat) const {
 void Quorum::close() {
   const std::lock_guard lock(mutex_);
   confirmed_.close();
+  log_.let_marks_wait(false);
   limit_log();
   heard_.notify_all();
 }
@@ -65,16 +71,16 @@ bool Quorum::join(const std::string& name, Incarnation incarnation, std::uint64_
   standby = {
       {.name = name, .incarnation = incarnation, .connected = true}, stream_id, seat_of(name, incarnation)};
   standby.progress.joined_at = log_.written().get();
-  record(standby, first);
+  record(standby, first, first.flushed);
   limit_log();
   return true;
 }
 
-bool Quorum::hear(const std::string& name, std::uint64_t stream_id, const stream::Ack& ack) {
+bool Quorum::hear(const std::string& name, std::uint64_t stream_id, const stream::Ack& ack, Lsn marked) {
   const std::lock_guard lock(mutex_);
   Standby& standby = standbys_.at(name);
   if (standby.stream_id != stream_id) return false;
-  record(standby, ack);
+  record(standby, ack, marked);
   return true;
 }
 
@@ -111,9 +117,11 @@ void Quorum::leave(const std::string& name, std::uint64_t stream_id) {
   if (Standby& standby = standbys_.at(name); standby.stream_id == stream_id)
     standby.progress.connected = false;
   limit_log();
+  raise_saved();  // Marks may now be needed at once.
 }
 
-void Quorum::record(Standby& standby, const stream::Ack& ack) {
+void Quorum::record(Standby& standby, const stream::Ack& ack, Lsn marked) {
+  standby.marked = marked;
   StandbyProgress& progress = standby.progress;
   progress.last_heard = now();
   progress.flushed = ack.flushed;
@@ -147,21 +155,44 @@ bool Quorum::hear_echo(const std::string& name, std::uint64_t stream_id, std::ui
 
 void Quorum::on_local_flush() {
   const std::lock_guard lock(mutex_);
+  heard_.notify_all();
   raise_saved();
 }
 
-Lsn Quorum::best_flush(const std::vector<std::string>& members) const {
+// An election that cannot trust the primary hears both members. So after a lost disk and a damaged tail, it
+// finds the third copy, and needs no mark to show the damage.
+Lsn Quorum::flushed_on_three() {
+  const Lsn own = log_.flushed().get();
+  Lsn best;
+  Lsn worst = Lsn::max();
+  std::size_t members = 0;
+  for (const auto& [name, standby] : standbys_) {
+    if (!standby.progress.connected || !contains(counted_, standby.seat)) continue;
+    ++members;
+    best = std::max(best, standby.progress.flushed);
+    worst = std::min(worst, standby.progress.flushed);
+  }
+  const bool possible = members >= 2 && late_marks_allowed_;
+  const Lsn on_three = possible ? std::min(own, worst) : Lsn();
+  if (possible) mark_timing_.note(std::min(own, best), on_three, log_.mark_time(), now());
+  const bool late = possible && mark_timing_.late();
+  if (marks_late_.exchange(late) != late) log_.let_marks_wait(late);
+  return on_three;
+}
+
+Lsn Quorum::best_mark(const std::vector<std::string>& members) const {
   Lsn best;
   for (const auto& [name, standby] : standbys_) {
-    if (standby.progress.connected && contains(members, standby.seat))
-      best = std::max(best, standby.progress.flushed);
+    if (standby.progress.connected && contains(members, standby.seat)) best = std::max(best, standby.marked);
   }
   return best;
 }
 
 void Quorum::raise_saved() {
   if (confirmed_.closed()) return;
-  const Lsn saved = std::min(log_.flushed().get(), only_self_ ? Lsn::max() : best_flush(counted_));
+  const Lsn marked =
+      std::min({log_.flushed().get(), log_.marked(), only_self_ ? Lsn::max() : best_mark(counted_)});
+  const Lsn saved = std::max(marked, flushed_on_three());
   // The inherited tail is safe only behind a record of this timeline; until then a log from a
   // timeline in between could still outrank it (I10).
   if (saved <= timeline_start_) return;
@@ -172,7 +203,11 @@ void Quorum::raise_saved() {
 bool Quorum::wait_for_flush(const std::vector<std::string>& members, Lsn position, Instant deadline,
                             const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  const auto settled = [&] { return confirmed_.closed() || best_flush(members) >= position; };
+  // A sync set that changes may leave the third copy behind, so both marks must be there.
+  const auto settled = [&] {
+    return confirmed_.closed() ||
+           (best_mark(members) >= position && log_.marked() >= std::min(position, log_.saved().get()));
+  };
   return heard_.wait_until(lock, stop, deadline, settled) && !confirmed_.closed();
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "replication/mark_timing.h"
 #include "replication/sender.h"
 #include "replication/stream_messages.h"
 #include "runtime/sync.h"
@@ -17,6 +18,9 @@ class Quorum {
 
   // With `saving_alone`, the local flush alone saves; see LogSender::count_only_self().
   void count(std::vector<std::string> members, std::function<void(Lsn)> saving_alone);
+  void allow_late_marks(bool allowed);
+  // Whether the counted members should let their marks wait, as this node's log does.
+  [[nodiscard]] bool marks_late() const { return marks_late_; }
   void rule_out(std::vector<std::string> streams);
   // Whether a commit or a promotion may be waiting for this standby.
   [[nodiscard]] bool awaits(const std::string& seat) const;
@@ -31,7 +35,8 @@ class Quorum {
   [[nodiscard]] bool join(const std::string& name, Incarnation incarnation, std::uint64_t stream_id,
                           const stream::Ack& first);
   // False once a newer stream has joined under that name.
-  [[nodiscard]] bool hear(const std::string& name, std::uint64_t stream_id, const stream::Ack& ack);
+  [[nodiscard]] bool hear(const std::string& name, std::uint64_t stream_id, const stream::Ack& ack,
+                          Lsn marked);
   void hear_room(const std::string& name, std::uint64_t stream_id, LogRoom room);
   void leave(const std::string& name, std::uint64_t stream_id);
   void on_local_flush();
@@ -58,6 +63,7 @@ class Quorum {
     StandbyProgress progress;
     std::uint64_t stream_id = 0;
     std::string seat;
+    Lsn marked;
   };
 
   struct Admissions {
@@ -65,8 +71,9 @@ class Quorum {
     Lineage lineage;
   };
 
-  void record(Standby& standby, const stream::Ack& ack);
-  [[nodiscard]] Lsn best_flush(const std::vector<std::string>& members) const;
+  void record(Standby& standby, const stream::Ack& ack, Lsn marked);
+  [[nodiscard]] Lsn flushed_on_three();
+  [[nodiscard]] Lsn best_mark(const std::vector<std::string>& members) const;
   [[nodiscard]] bool is_counted(const std::string& name, std::uint64_t stream_id) const;
   void raise_saved();
   void limit_log();
@@ -75,6 +82,7 @@ class Quorum {
   const Lsn timeline_start_;
   std::atomic<std::uint64_t> newest_ticket_ = 0;
   std::atomic<bool> only_self_ = false;
+  std::atomic<bool> marks_late_ = false;
   Watermark confirmed_;  // Counts tickets, not bytes. Closed with the quorum.
 
   mutable Mutex mutex_;  // Guards all below, and is held while saved or confirmed_ rises.
@@ -84,6 +92,8 @@ class Quorum {
   std::vector<std::string> counted_;
   std::function<void(Lsn)> saving_alone_;
   std::vector<std::string> ruled_out_;
+  bool late_marks_allowed_ = false;
+  MarkTiming mark_timing_;
 };
 
 }  // namespace tideline

@@ -37,6 +37,7 @@ class Receiver final : public LogReceiver, LogObserver {
     intake_.reset();
     if (log_ == nullptr) return;
     log_->observe(nullptr);
+    log_->let_marks_wait(false);
   }
 
   const PrimaryGreeting& greeting() const override { return greeting_; }
@@ -112,9 +113,17 @@ class Receiver final : public LogReceiver, LogObserver {
   // Requires mutex_. A send that fails breaks the connection, which listen() notices.
   void acknowledge() {
     if (fenced_) return;
-    ack_.flushed = log_->flushed().get();
-    if (fault_point("stream.before_ack")) (void)stream::send(*control_, ack_, send_deadline());
+    if (fault_point("stream.before_ack")) (void)send_ack();
     raise_saved();
+  }
+
+  // A primary that has not asked for late marks hears only of what is marked.
+  Result<> send_ack() {
+    const Lsn flushed = log_->flushed().get();
+    const Lsn marked = std::min(log_->marked(), flushed);
+    ack_.flushed = knows_late_marks_ ? flushed : marked;
+    if (ack_.flushed == marked) return stream::send(*control_, ack_, send_deadline());
+    return stream::send(*control_, stream::PartlyMarkedAck{ack_, marked}, send_deadline());
   }
 
   void raise_saved() {
@@ -161,6 +170,11 @@ class Receiver final : public LogReceiver, LogObserver {
         clock.hear(clocks.wall, clocks.steady);
         continue;
       }
+      if (message.type == stream::Marks::kType) {
+        knows_late_marks_ = true;
+        log_->let_marks_wait(TRY(stream::decode<stream::Marks>(message)).late != 0);
+        continue;
+      }
       const auto tip = TRY(stream::decode<stream::Tip>(message));
       TRY(fault_point("stream.tip"));
       intake_->note(tip);
@@ -198,6 +212,7 @@ class Receiver final : public LogReceiver, LogObserver {
   std::optional<Intake> intake_;
   Instant next_report_;
   std::atomic<bool> fenced_ = false;
+  std::atomic<bool> knows_late_marks_ = false;  // The primary does.
   std::stop_source closing_;
 
   mutable Mutex mutex_;  // Guards the next three, and is held while an acknowledgement is sent.

@@ -95,6 +95,7 @@ class Sender final : public LogSender, LogObserver {
   void count_only_self(std::function<void(Lsn)> before_saving) override {
     quorum_.count({}, std::move(before_saving));
   }
+  void allow_late_marks(bool allowed) override { quorum_.allow_late_marks(allowed); }
   void rule_out(std::vector<std::string> streams) override { quorum_.rule_out(std::move(streams)); }
   void close() override { quorum_.close(); }
 
@@ -247,8 +248,9 @@ class Sender final : public LogSender, LogObserver {
       return fail(ErrorCode::kInvalid, "{} has log up to {}, past the primary's; resync it", subscriber.name,
                   start.from);
     }
-    const stream::Ack first =
-        TRY(decode_ack(connection, TRY(stream::receive_unless_silent(connection, options_.silence_limit))));
+    const auto first = TRY(
+        stream::decode<stream::Ack>(TRY(stream::receive_unless_silent(connection, options_.silence_limit))));
+    TRY(check_ack(connection, first));
     if (!quorum_.join(subscriber.name, subscriber.lineage.back(), subscriber.id, first)) return displaced();
     {
       const std::lock_guard lock(subscriber.mutex);
@@ -271,12 +273,18 @@ class Sender final : public LogSender, LogObserver {
     return outcome;
   }
 
-  Result<stream::Ack> decode_ack(const PeerConnection& connection, const Message& message) const {
+  static Result<stream::PartlyMarkedAck> decode_ack(const Message& message) {
+    if (message.type == stream::PartlyMarkedAck::kType)
+      return stream::decode<stream::PartlyMarkedAck>(message);
     const auto ack = TRY(stream::decode<stream::Ack>(message));
+    return stream::PartlyMarkedAck{ack, ack.flushed};
+  }
+
+  Result<> check_ack(const PeerConnection& connection, const stream::Ack& ack) const {
     if (ack.flushed > log_.written().get() || ack.probe > quorum_.newest_ticket()) {
       return fail(ErrorCode::kInvalid, "{} acknowledged what was never sent", connection.peer_name());
     }
-    return ack;
+    return {};
   }
 
   Result<> hear_acks(Subscriber& subscriber, PeerConnection& connection) {
@@ -287,16 +295,19 @@ class Sender final : public LogSender, LogObserver {
         quorum_.hear_room(subscriber.name, subscriber.id, {room.for_writes, room.for_deletions});
         continue;
       }
-      const stream::Ack ack = TRY(decode_ack(connection, message));
+      const auto [ack, marked] = TRY(decode_ack(message));
+      TRY(check_ack(connection, ack));
       subscriber.flushed = ack.flushed;
       // Left open, it would never count again, even after the newer one has ended.
-      if (!quorum_.hear(subscriber.name, subscriber.id, ack)) return displaced();
+      if (!quorum_.hear(subscriber.name, subscriber.id, ack, std::min(marked, ack.flushed)))
+        return displaced();
       if (std::exchange(answered, ack.probe) != ack.probe) probe(subscriber, answered);
     }
   }
 
   void beat(const Subscriber& subscriber, PeerConnection& connection, const std::stop_token& stop) {
     Instant clocks_due = now();
+    bool told_late = false;
     while (true) {
       // Standbys must not go on hearing a primary that has given up, however long it takes to stop.
       if (quorum_.closed()) return connection.shutdown();
@@ -304,6 +315,10 @@ class Sender final : public LogSender, LogObserver {
         if (!stream::send(connection, stream::Clocks{wall_now(), now()}, now() + options_.silence_limit))
           return;
         clocks_due = now() + options_.heartbeat;
+      }
+      if (const bool late = quorum_.marks_late() && subscriber.awaited;
+          std::exchange(told_late, late) != late) {
+        if (!stream::send(connection, stream::Marks{late}, now() + options_.silence_limit)) return;
       }
       const stream::Tip tip{log_.saved().get(), archived_, retention_floor_, log_.written().get()};
       if (!stream::send(connection, tip, now() + options_.silence_limit)) return;

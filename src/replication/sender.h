@@ -35,19 +35,22 @@ class LogSender {
   static std::unique_ptr<LogSender> start(PeerServer& server, Log& log, SenderOptions options);
   virtual ~LogSender() = default;
 
-  // From now on, saved is the lower of the local flush and the best flush among `members` (I9). Once
-  // this returns, nobody else's flush raises it, or confirms leadership. Members go by their seat_of().
+  // From now on, log is saved once this node and one of `members` have marked it, or this node and two have
+  // flushed it (I9). Once this returns, nobody else's flush raises it, or confirms leadership. Members go by
+  // their seat_of().
   virtual void count(std::vector<std::string> members) = 0;
   // For a shard without standbys: the local flush alone saves. `before_saving` hears of each position before
   // it counts as saved, and must not wait.
   virtual void count_only_self(std::function<void(Lsn)> before_saving) = 0;
+  // Once every member's program knows of late marks. Until then, each flush waits for its mark.
+  virtual void allow_late_marks(bool allowed) = 0;
   // These streams may never be counted, so the room on their disks admits no write.
   virtual void rule_out(std::vector<std::string> streams) = 0;
   // Saves and confirms nothing more, and fails waits, now and later. Call it before answering a fence.
   virtual void close() = 0;
 
-  // Waits until one of `members`, counted or not, is connected and has flushed through `position`.
-  // False on the deadline, a stop request or close().
+  // Waits until one of `members`, counted or not, is connected and has marked through `position`, as has this
+  // node. False on the deadline, a stop request or close().
   [[nodiscard]] virtual bool wait_for_flush(const std::vector<std::string>& members, Lsn position,
                                             Instant deadline, const std::stop_token& stop = {}) = 0;
   // Asks the counted members whether they still follow this node (I11), and gives a ticket. It does not

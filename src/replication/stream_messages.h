@@ -4,7 +4,7 @@
 // log, so heartbeats, acknowledgements and probes never queue behind it.
 //
 //   control: Greeting ->, <- Zone, <- Start, then in any order
-//            Route ->, Clocks ->, Tip ->, Probe ->, <- Room and <- Ack
+//            Route ->, Clocks ->, Marks ->, Tip ->, Probe ->, <- Room and <- Ack
 //   conduit: <- Want, then Chunk -> until that range is sent, and again;
 //            or <- Subscribe, then Chunk -> for ever
 //   echo:    <- JoinEcho, then Probe -> and the same Probe back; see echo.h
@@ -124,6 +124,19 @@ struct Clocks {
   static constexpr MessageType kType = 15;
   WallTime wall;
   Instant steady;
+};
+
+// See Log::let_marks_wait(). From 0.7.0 on.
+struct Marks {
+  static constexpr MessageType kType = 20;
+  std::uint64_t late;
+};
+
+// Takes the place of an Ack while marks lag. In a plain Ack, all that is flushed is marked.
+struct PartlyMarkedAck {
+  static constexpr MessageType kType = 21;
+  Ack ack;
+  Lsn marked;
 };
 
 template <class Body>

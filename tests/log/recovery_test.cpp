@@ -109,6 +109,34 @@ TEST(FlushMarks, ShowDamageInEveryFlush) {
   }
 }
 
+TEST(FlushMarks, ThatWaitComeWithTheNextFlushOrAlone) {
+  LogNode node;
+  Lsn end = must(node.log->start_timeline(kAlone));
+  const auto stored = [&] { return must(read_flush_mark(node.control->data_dir(), Lsn())).durable; };
+  node.log->let_marks_wait(true);
+  while (end < Lsn(3 * kMiB)) {
+    const Lsn before = std::exchange(end, commit(node, 100'000));
+    const Lsn marked = node.log->marked();
+    EXPECT_GE(marked, before);
+    EXPECT_TRUE(eventually([&] { return stored() >= marked; }));
+  }
+  EXPECT_TRUE(eventually([&] { return node.log->marked() == end; }));
+  EXPECT_EQ(stored(), end);
+}
+
+TEST(FlushMarks, AreMadeUpForWhenTheLogOpens) {
+  LogNode node;
+  const Lsn started = must(node.log->start_timeline(kAlone));
+  const File segment = must(File::open(segment_files(node).at(0), {.write = true}));
+  Bytes header(512, '\0');
+  must(segment.read_at(0, header));
+  const Lsn paid = commit(node, 10);
+  crash_knowing(node, started);
+  must(segment.write_at(0, header));
+  node.reopen();
+  EXPECT_EQ(must(read_flush_mark(node.control->data_dir(), Lsn())).durable, paid);
+}
+
 TEST(FlushMarks, ShowAMissingSegmentThatTheControlFileDoesNotCover) {
   LogNode node;
   const Lsn started = must(node.log->start_timeline(kAlone));

@@ -50,6 +50,25 @@ def test_counting_a_name_in_place_of_an_incarnation_loses_one(folder):
     assert "assertion violated" in verify(folder, "TWIN", "OMIT_RECORDING_INCARNATIONS")
 
 
+@pytest.mark.parametrize("nodes", [2, 4])
+def test_a_lost_disk_and_a_damaged_tail_lose_no_write_in_silence(folder, nodes):
+    assert holds(verify(folder, f"NODES={nodes}", model="marks.pml"))
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "OWN_MARK",
+        "STANDBYS_MARK",
+        "COUNTING_BOTH_SETS",
+        "OWN_MARK_BEFORE_A_SWAP",
+        "STANDBYS_MARK_BEFORE_A_SWAP",
+    ],
+)
+def test_leaving_out_a_mark_loses_one(folder, step):
+    assert "assertion violated" in verify(folder, f"OMIT_{step}", model="marks.pml")
+
+
 FOUR = "NODES=4 RESTARTS=0 CANDIDATES=2"
 ALONE = "SYNC=2 RESTARTS=0 CANDIDATES=2 REMOVALS=1 ALONE"
 ONE_GROWS = "NODES=2 MEMBERS=1 SYNC=0"

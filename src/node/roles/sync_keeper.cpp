@@ -52,6 +52,7 @@ void SyncKeeper::run(const std::stop_token& stop) {
 bool SyncKeeper::step(const std::stop_token& stop) {
   const ShardRecord known = *links_.records.known();
   if ((lacks_mark_ && now() >= next_try_) || (saves_unmarked_ && known.saves_alone())) count();
+  sender_.allow_late_marks(known.level >= FeatureLevel::kRelease7);
   sender_.rule_out(ineligible_streams(known, config_.name));
   const Seats wish = choose(known);
   if (set_.steady() && ((wish == set_.recorded() && known.sync_seats() == wish) || now() < next_try_)) {
