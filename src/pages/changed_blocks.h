@@ -9,10 +9,11 @@
 
 namespace tideline {
 
-// Which blocks of a page's body have changed since its frame was clean.
-class ChangedBlocks {
+// Which blocks of a page's body have changed.
+template <std::size_t kBytes>
+class ChangedBlocksOf {
  public:
-  static constexpr std::size_t kBlockBytes = 16;
+  static constexpr std::size_t kBlockBytes = kBytes;
   static constexpr std::size_t kBlocks = kPageBytes / kBlockBytes;
 
   void clear() { words_.fill(0); }
@@ -71,5 +72,7 @@ class ChangedBlocks {
 
   std::array<std::uint64_t, kBlocks / 64> words_{};
 };
+
+using ChangedBlocks = ChangedBlocksOf<16>;  // Since a frame was clean.
 
 }  // namespace tideline

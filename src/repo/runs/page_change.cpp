@@ -1,13 +1,18 @@
 #include "repo/runs/page_change.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <queue>
 
+#include "base/cache_lines.h"
 #include "log/record.h"
+#include "pages/changed_blocks.h"
 
 namespace tideline::repo {
 namespace {
 
 constexpr std::size_t kLeastValueBytes = 512;  // A smaller one is not worth a request of its own.
+constexpr std::size_t kUsualLogBytesAnEdit = 128;
+constexpr std::size_t kWarmedAhead = 12;
 
 bool fills_with_value(const Edit& edit) {
   Decoder first_run(edit.runs);
@@ -18,60 +23,65 @@ bool fills_with_value(const Edit& edit) {
 // Sorts by page, and then by the index in its low half.
 std::uint64_t order_of(PageId page, std::size_t index) { return number_of(page) << 32 | index; }
 
+// Where an edit lies among some records. It is small, since there is one for every few hundred bytes of log.
+struct EditPlace {
+  std::uint64_t order;  // Its offset is the index.
+  std::uint32_t record_end;
+  std::uint32_t record_bytes;
+
+  [[nodiscard]] std::uint32_t offset() const { return static_cast<std::uint32_t>(order); }
+};
+
 // Takes changes in order of page and then of position, and makes one of each page's.
 class ListBuilder {
  public:
   explicit ListBuilder(std::size_t expected_bytes) { list_.reserve(expected_bytes); }
 
   void add(const PageChange& change) {
-    if (!edits_.empty() && change.edit.page != net_.edit.page) end_page();
-    if (change.edit.clears || edits_.empty()) {
+    if (count_ != 0 && change.edit.page != net_.edit.page) end_page();
+    if (change.edit.clears || count_ == 0) {
       net_ = change;
-      edits_.clear();
+      count_ = 1;
+      return;
     }
+    if (count_++ == 1) {
+      written_.clear();
+      overlay(net_.edit);
+    }
+    overlay(change.edit);
     net_.position = change.position;
     net_.edit.body_crc = change.edit.body_crc;
-    edits_.push_back(change.edit);
   }
 
   Bytes finish() {
-    if (!edits_.empty()) end_page();
+    if (count_ != 0) end_page();
     return std::move(list_);
   }
 
  private:
   void end_page() {
-    if (edits_.size() > 1) net_.edit.runs = overlay();
+    if (std::exchange(count_, 0) > 1) {
+      runs_.clear();
+      written_.encode_runs(body_.data(), runs_);
+      net_.edit.runs = runs_;
+    }
     net_.encode(list_);
-    edits_.clear();
   }
 
-  ByteView overlay() {
-    written_.clear();
-    for (const Edit& edit : edits_) {
-      // A malformed one shows in the page's checksum.
-      for_each_run(edit, [&](std::size_t offset, ByteView bytes) {
-        if (bytes.empty()) return;
-        store_raw(body_.data() + offset, bytes);
-        written_.push_back(offset << 16 | (offset + bytes.size()));
-      });
-    }
-    std::ranges::sort(written_);
-    runs_.clear();
-    for (auto next = written_.begin(); next != written_.end();) {
-      const std::uint32_t from = *next >> 16;
-      std::uint32_t to = from;
-      for (; next != written_.end() && *next >> 16 <= to; ++next) to = std::max(to, *next & 0xFFFF);
-      append_run(runs_, from, {body_.data() + from, to - from});
-    }
-    return runs_;
+  // A malformed one shows in the page's checksum.
+  void overlay(const Edit& edit) {
+    for_each_run(edit, [&](std::size_t offset, ByteView bytes) {
+      if (bytes.empty()) return;
+      store_raw(body_.data() + offset, bytes);
+      written_.add(offset, offset + bytes.size());
+    });
   }
 
   Bytes list_;
   PageChange net_{};
-  std::vector<Edit> edits_;
+  std::size_t count_ = 0;  // Of the changes in it. A single one keeps its own runs.
   std::array<char, kPageBodyBytes> body_{};
-  std::vector<std::uint32_t> written_;  // Each has a run's start in its upper half, and its end in the lower.
+  ChangedBlocksOf<1> written_;
   Bytes runs_;
 };
 
@@ -106,26 +116,36 @@ std::vector<Stretch> Stretch::split(std::uint64_t step) const {
 }
 
 Result<Bytes> list_changes(ByteView records, Lsn start, Stretch stretch) {
-  std::vector<PageChange> changes;
-  std::vector<std::uint64_t> order;
+  CHECK(records.size() <= UINT32_MAX);
+  std::vector<EditPlace> places;
+  places.reserve(records.size() / kUsualLogBytesAnEdit);
   std::size_t bytes = 0;
   for (RecordCursor cursor(records, start); const auto record = cursor.next();) {
     if (record->end <= stretch.from) continue;
     if (record->end > stretch.to) break;
-    const RecordPlace place{record->end, static_cast<std::uint32_t>(record->end.bytes_since(record->start))};
+    const auto end = static_cast<std::uint32_t>(record->end.bytes_since(start));
+    const auto size = static_cast<std::uint32_t>(record->end.bytes_since(record->start));
+    const char* at = record->edits.data();
     TRY(for_each_edit(record->edits, [&](const Edit& edit) {
-      order.push_back(order_of(edit.page, changes.size()));
-      PageChange& change = changes.emplace_back(edit, place.end);
-      if (fills_with_value(edit)) {
-        change.edit.runs = {};
-        change.value = place;
-      }
-      bytes += change.edit.runs.size();
+      places.push_back({order_of(edit.page, at - records.data()), end, size});
+      at = edit.runs.data() + edit.runs.size();
+      if (!fills_with_value(edit)) bytes += edit.runs.size();
     }));
   }
-  std::ranges::sort(order);
+  boost::sort::pdqsort_branchless(places.begin(), places.end(),
+                                  [](const EditPlace& a, const EditPlace& b) { return a.order < b.order; });
   ListBuilder list(bytes);
-  for (const std::uint64_t next : order) list.add(changes[static_cast<std::uint32_t>(next)]);
+  for (std::size_t i = 0; i < places.size(); ++i) {
+    if (i + kWarmedAhead < places.size())
+      warm_lines(records.substr(places[i + kWarmedAhead].offset(), kCacheLineBytes));
+    Decoder in(records.substr(places[i].offset()));
+    PageChange change{Edit::decode(in).value_or(Edit()), start + places[i].record_end};
+    if (fills_with_value(change.edit)) {
+      change.edit.runs = {};
+      change.value = {change.position, places[i].record_bytes};
+    }
+    list.add(change);
+  }
   return list.finish();
 }
 
