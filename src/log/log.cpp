@@ -279,6 +279,17 @@ class SegmentedLog final : public Log {
     return {};
   }
 
+  bool lend_raw(Lsn from, Lsn to, const std::function<void(ByteView)>& use) override {
+    bool whole = false;
+    if (from < start() || to > written_.get()) return false;
+    ring_.lend(from, to, [&](ByteView bytes) {
+      whole = from + bytes.size() == to;
+      if (whole) use(bytes);
+    });
+    return whole;
+  }
+  Lsn buffer_end() const override { return ring_.room(); }
+
   void forget_flushed() override {
     recent_from_ = flushed_.get();
     disk_.forget();

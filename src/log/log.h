@@ -144,6 +144,12 @@ class Log : public LogSource {
   // Fills `into` with log as it is stored: not verified, nor cut at records. It must end by written().
   [[nodiscard]] virtual Result<> read_raw(Lsn from, ByteSpan into) = 0;
 
+  // Shows `use` those same bytes where they are, if they lie in memory in one piece. Writers may be waiting
+  // for that room, so `use` must not wait.
+  [[nodiscard]] virtual bool lend_raw(Lsn from, Lsn to, const std::function<void(ByteView)>& use) = 0;
+  // Up to here, receive() need not wait for a flush.
+  [[nodiscard]] virtual Lsn buffer_end() const = 0;
+
   // From now on, read() and the kept log take all that is flushed so far from the disk, so its damage shows.
   virtual void forget_flushed() = 0;
 

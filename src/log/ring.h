@@ -35,6 +35,7 @@ class LogRing {
   void copy_in(Lsn at, ByteView bytes);
   void extend(std::size_t bytes);
   [[nodiscard]] Lsn end() const { return Lsn(end_.load()); }
+  [[nodiscard]] Lsn room() const { return room_.get(); }
   [[nodiscard]] std::uint64_t size() const { return bytes_.size(); }
 
   // False if the ring has moved past `from`.

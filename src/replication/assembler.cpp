@@ -10,15 +10,13 @@ constexpr Duration kHorizonRetry = 2ms;
 constexpr std::uint64_t kLargestAppendBytes = 12 * kMiB;  // Enough for the log to use several threads.
 constexpr std::uint64_t kBytesForEachMoved = 8;
 constexpr std::size_t kUsualRecordBytes = kMostValueRecordBytes;  // At most.
-constexpr std::uint64_t kLeastRoomBytes = kMiB;  // Any log's buffer takes this much without a flush.
 
 }  // namespace
 
 Result<> Assembler::deliver(stream::Chunk chunk, ByteView bytes, const std::stop_token& stop,
                             const std::function<Lsn()>& horizon) {
   const Lsn end = chunk.start + bytes.size();
-  const bool has_room =
-      end < log_.flushed().get() + kLeastRoomBytes && (!horizon || end + kMaxRecordBytes <= horizon());
+  const bool has_room = end <= log_.buffer_end() && (!horizon || end + kMaxRecordBytes <= horizon());
   std::unique_lock lock(mutex_);
   CHECK(end <= window_end());
   const Lsn before = next_;

@@ -20,6 +20,21 @@ Result<> send_chunk(PeerConnection& conduit, stream::Chunk chunk, ByteView bytes
   return stream::send(conduit, chunk, now() + kLongestSend, bytes);
 }
 
+// As many bytes as `spare` has. Recent ones go straight from the log's memory.
+Result<> send_from_log(PeerConnection& conduit, stream::Chunk chunk, Log& log, ByteSpan spare) {
+  TRY(fault_point("stream.before_send"));
+  const auto lend = [&](const std::function<void(ByteView)>& use) -> Result<> {
+    if (log.lend_raw(chunk.start, chunk.start + spare.size(), use)) return {};
+    // The next stream starts at a record, from where the archive can serve it.
+    if (const Result<> read = log.read_raw(chunk.start, spare); !read)
+      return fail(ErrorCode::kUnavailable, "{}", read.error().message);
+    use(view_of(spare));
+    return {};
+  };
+  return conduit.send_with_lent_bulk(stream::Chunk::kType, bytes_of(chunk), lend, spare,
+                                     now() + kLongestSend);
+}
+
 }  // namespace
 
 Feed::Feed(PeerServer& server, Log& log, FeedOptions options)
@@ -84,10 +99,9 @@ Result<> Feed::send_raw(Outlet& outlet, LogRange range) {
     if (early > 0) TRY(fault_point("stream.relay.early"));
     const Lsn written = log_.written().get();
     piece = piece.first(early > 0 ? early : std::min(piece.size(), written.bytes_since(range.from)));
-    // The next stream starts at a record, from where the archive can serve it.
-    if (const Result<> read = early > 0 ? Result<>() : log_.read_raw(range.from, piece); !read)
-      return fail(ErrorCode::kUnavailable, "{}", read.error().message);
-    TRY(send_chunk(outlet.conduit, {range.from, range.from + piece.size() == written}, view_of(piece)));
+    const stream::Chunk chunk{range.from, range.from + piece.size() == written};
+    TRY(early > 0 ? send_chunk(outlet.conduit, chunk, view_of(piece))
+                  : send_from_log(outlet.conduit, chunk, log_, piece));
     range.from = range.from + piece.size();
   }
   return {};

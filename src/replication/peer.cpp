@@ -1,5 +1,6 @@
 #include "replication/peer.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/checksum.h"
@@ -31,6 +32,21 @@ struct FrameHeader {
   }
 };
 static_assert(sizeof(FrameHeader) == 20);
+
+Result<FrameHeader> header_for(MessageType type, ByteView payload, std::size_t bulk_bytes) {
+  if (payload.size() > kMaxMessageBytes || bulk_bytes > kMaxMessageBytes) {
+    return fail(ErrorCode::kTooLarge, "a peer message may have at most {} bytes", kMaxMessageBytes);
+  }
+  FrameHeader header{kMagic,
+                     kVersion,
+                     type,
+                     static_cast<std::uint32_t>(payload.size()),
+                     static_cast<std::uint32_t>(bulk_bytes),
+                     crc32c(payload),
+                     0};
+  header.header_crc = header.checksum();
+  return header;
+}
 
 Error decode_error(ByteView payload) {
   Decoder in(payload);
@@ -73,22 +89,38 @@ Result<std::unique_ptr<PeerConnection>> PeerConnection::connect(const PeerIdenti
 }
 
 Result<> PeerConnection::send_with_bulk(MessageType type, ByteView payload, ByteView bulk, Instant deadline) {
-  if (payload.size() > kMaxMessageBytes || bulk.size() > kMaxMessageBytes) {
-    return fail(ErrorCode::kTooLarge, "a peer message may have at most {} bytes", kMaxMessageBytes);
-  }
-  FrameHeader header{kMagic,
-                     kVersion,
-                     type,
-                     static_cast<std::uint32_t>(payload.size()),
-                     static_cast<std::uint32_t>(bulk.size()),
-                     crc32c(payload),
-                     0};
-  header.header_crc = header.checksum();
+  const FrameHeader header = TRY(header_for(type, payload, bulk.size()));
   const std::array parts{bytes_of(header), payload, bulk};
   const std::lock_guard lock(send_mutex_);
-  auto sent = fault_point("peer.send");
-  if (sent) sent = stream_->write_parts(parts, deadline);
-  if (!sent && sent.error().code != ErrorCode::kUnavailable) shutdown();  // Half a frame may have left.
+  TRY(end_if_failed(fault_point("peer.send")));
+  return end_if_failed(stream_->write_parts(parts, deadline));
+}
+
+Result<> PeerConnection::send_with_lent_bulk(MessageType type, ByteView payload, const Lend& lend,
+                                             ByteSpan spare, Instant deadline) {
+  const FrameHeader header = TRY(header_for(type, payload, spare.size()));
+  std::array parts{bytes_of(header), payload, ByteView()};
+  const std::lock_guard lock(send_mutex_);
+  TRY(end_if_failed(fault_point("peer.send")));
+  TRY(lend([&](ByteView bulk) {
+    CHECK(bulk.size() == spare.size());
+    parts.back() = bulk;
+    std::size_t sent = stream_->write_at_once(parts);
+    for (ByteView& part : parts) {
+      const std::size_t gone = std::min(sent, part.size());
+      part.remove_prefix(gone);
+      sent -= gone;
+    }
+    if (bulk.data() != spare.data())
+      parts.back() = {spare.data(), parts.back().copy(spare.data(), spare.size())};
+  }));
+  return std::ranges::all_of(parts, &ByteView::empty) ? Result<>()
+                                                      : end_if_failed(stream_->write_parts(parts, deadline));
+}
+
+// Half a frame may have left.
+Result<> PeerConnection::end_if_failed(Result<> sent) {
+  if (!sent && sent.error().code != ErrorCode::kUnavailable) shutdown();
   return sent;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -73,6 +74,11 @@ class PeerConnection {
 
   // Bulk is log or pages. It follows the payload, is not copied, and is left to its own checksums.
   [[nodiscard]] Result<> send_with_bulk(MessageType type, ByteView payload, ByteView bulk, Instant deadline);
+  // For bulk that is only lent, and cannot be held while the other end is slow. `lend` shows it to `use`, or
+  // fails. What does not leave at once is copied to `spare`, which has the bulk's size.
+  using Lend = std::function<Result<>(const std::function<void(ByteView)>& use)>;
+  [[nodiscard]] Result<> send_with_lent_bulk(MessageType type, ByteView payload, const Lend& lend,
+                                             ByteSpan spare, Instant deadline);
   // `bulk` is the room for it, and is narrowed to what came.
   [[nodiscard]] Result<Message> receive_with_bulk(ByteSpan& bulk, Instant deadline);
 
@@ -93,6 +99,7 @@ class PeerConnection {
  private:
   friend class Handshake;
   Result<Message> read_message(ByteSpan& bulk, Instant deadline);
+  Result<> end_if_failed(Result<> sent);
   Result<> read(ByteSpan into, Instant deadline);
 
   static constexpr std::size_t kHandshakeMessageBytes = kKiB;

@@ -178,6 +178,10 @@ class TcpStream final : public Stream {
     }
   }
 
+  std::size_t write_at_once(std::span<const ByteView> parts) override {
+    return tls_ ? 0 : std::max<ssize_t>(send(parts, 0, MSG_NOSIGNAL | MSG_DONTWAIT), 0);
+  }
+
   void keep_reading(const std::function<Result<>()>& attend) override { socket_.while_full = attend; }
   void shutdown() override {
     reads_shut_ = true;

@@ -86,6 +86,9 @@ class Stream {
     return write_parts({&bytes, 1}, deadline);
   }
 
+  // Writes as much as it can without waiting, which may be nothing. A failure shows at the next write.
+  [[nodiscard]] virtual std::size_t write_at_once(std::span<const ByteView> /*parts*/) { return 0; }
+
   // For one task that both reads and writes, and must miss nothing that arrives. A write that waits for room
   // calls `attend` every few milliseconds, and fails with its error. What has arrived stays readable after a
   // shutdown. Null ends both.
