@@ -118,10 +118,10 @@ void run() {
       {"90 to 10", [&] { return hot(0.9); }},
       {"Zipf", [&] { return spread(std::pow(kRecords, fraction())); }}};
   for (const auto& [name, pick] : loads) {
-    for (const std::uint64_t kib : {10, 13, 16, 20}) {
-      fmt::print("{:9} {} KiB:", name, kib);
+    for (const double kib : {10.0, 13.0, 14.5, 16.0, 20.0}) {
+      fmt::print("{:9} {:4} KiB:", name, kib);
       for (const bool uses_heat : {false, true}) {
-        Model model(kib * kKiB, uses_heat);
+        Model model(static_cast<std::uint64_t>(kib * kKiB), uses_heat);
         model.replace(10 * kRecords, pick);
         fmt::print("  {:.3f} {}", static_cast<double>(model.replace(10 * kRecords, pick)) / (10 * kRecords),
                    uses_heat ? "with heat\n" : "by garbage alone,");

@@ -436,7 +436,7 @@ TEST(Choice, WaitsWithAFileWhoseRecordsDieFast) {
 }
 
 TEST(Choice, APeakGetsMoreRoomIfTheDiskHasItAndGivesItBackUnhurried) {
-  const FileUse all{15 * kGiB, 1'000'000};
+  const FileUse all{13 * kGiB + 512 * kMiB, 1'000'000};
   const ReservedDisk roomy{100 * kGiB, 512 * kMiB};
   KeptPace pace(0);
   EXPECT_GT(pace.judge(all, roomy, false, 300 * kMiB).bytes, all.bytes);

@@ -11,7 +11,7 @@ namespace {
 // More space means fewer moves, which matters only while the log keeps the disk busy. The curve is in
 // journal/cheaper-collecting.md.
 constexpr std::uint64_t kBytesForRecord = 13 * kKiB;
-constexpr std::uint64_t kBytesForRecordAtPeak = 16 * kKiB;
+constexpr std::uint64_t kBytesForRecordAtPeak = 14 * kKiB + 512;
 constexpr std::uint64_t kCalmBytesPerSecond = 16 * kMiB;
 constexpr std::uint64_t kPeakBytesPerSecond = 64 * kMiB;
 // Past this, freeing a file copies at most a seventh of it, which a node that catches up can afford.
