@@ -18,6 +18,8 @@ void add_repair_commands(Command program);   // rewind, resync, discarded
 void add_member_commands(Command program);   // node ...
 void add_restart_command(Command program);
 void add_log_command(Command program);
+void add_audit_command(Command program);
+void add_operator_commands(Command program);
 void add_rollback_command(Command program);
 void add_salvage_command(Command program);
 void add_certificate_commands(Command program);

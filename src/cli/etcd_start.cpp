@@ -114,7 +114,8 @@ Result<bool> await_etcd_start(const Config& config, const Path& data_dir) {
   if (config.etcd_peers.size() == 1 || TRY(has_data(data_dir))) return false;
   const admin::Credentials credentials{kWaitsToken, TRY(TlsContext::load(config.etcd_tls))};
   admin::Routes routes;
-  routes.operations[kWaitsOperation].run = [](const admin::Json&, const std::stop_token&) {
+  routes.operations[kWaitsOperation].run = [](const admin::Json&, const std::stop_token&,
+                                              const admin::Caller&) {
     return Result<admin::Json>(admin::Json::object());
   };
   const auto sign =

@@ -12,6 +12,7 @@
 #include "cli/status.h"
 #include "repo/restore/abandoned.h"
 #include "repo/restore/commit_list.h"
+#include "sql/audit.h"
 #include "sql/catalog/store.h"
 #include "sql/engine.h"
 #include "txn/summary.h"
@@ -65,10 +66,24 @@ class Describer {
 
   [[nodiscard]] bool knows_names() const { return link_.has_value(); }
 
+  // Its role and client. They are null for a node's own commit, and for one of a release before 0.7.0.
+  Json author_of(const repo::ArchivedCommit& commit) {
+    const std::optional<sql::CommitAuthor> author = sql::CommitAuthor::decode(commit.author);
+    if (!author) return {{"role", nullptr}, {"client", nullptr}};
+    const auto [known, is_new] = roles_.try_emplace(author->role, fmt::format("#{}", author->role));
+    // On a history that was given up, the number may have been another role's.
+    if (is_new && link_ && names_roles_) {
+      if (const Result<Json> said = link_->call(member_, "role.name", {{"oid", author->role}}))
+        known->second = said->at("name");
+    }
+    return {{"role", known->second}, {"client", author->client}};
+  }
+
   // The shard has given these numbers anew since it gave their history up.
   void distrust(const std::set<std::uint32_t>& serials) {
     for (const std::uint32_t serial : serials) tables_.try_emplace(serial);
     distrusted_ = serials;
+    names_roles_ = false;
   }
 
   // The first writes with their keys, then each other table and action.
@@ -290,6 +305,8 @@ class Describer {
   std::set<std::string> renamed_;  // Later names of tables that may once have had the one sought.
   bool lost_track_ = false;        // Any table may have had it.
   std::set<std::uint32_t> distrusted_;
+  std::map<std::uint32_t, std::string> roles_;
+  bool names_roles_ = true;
   std::set<std::uint32_t> rewritten_;  // Trees whose tables only the log has named.
 };
 
@@ -353,10 +370,11 @@ std::string in_brief(const Json& commit) {
 }
 
 void print_commits(const Json& commits, std::uint64_t limit) {
-  Table table({"COMMIT TIME", "POSITION", "TRANSACTION", "ROWS", "CHANGES"});
+  Table table({"COMMIT TIME", "POSITION", "TRANSACTION", "ROLE", "ROWS", "CHANGES"});
   for (const Json& commit : commits) {
-    table.add({commit.at("time"), commit.at("lsn"), commit.at("transaction").dump(), commit.at("rows").dump(),
-               in_brief(commit)});
+    table.add({commit.at("time"), commit.at("lsn"), commit.at("transaction").dump(),
+               commit.at("role").is_null() ? "-" : printable(commit.at("role").get<std::string>()),
+               commit.at("rows").dump(), in_brief(commit)});
   }
   fmt::print("{}", table.to_string());
   if (std::ranges::any_of(commits, [](const Json& commit) { return commit.at("certain") == false; }))
@@ -451,6 +469,7 @@ Result<> list_log(const LogFlags& flags) {
                        {"rows", summary.total_writes},
                        {"certain", !uncertain.contains(commit.position)},
                        {"writes", TRY(describer.writes_of(summary))}});
+    commits.back().update(describer.author_of(commit));
   }
   line.clear();
   if (flags.json) {

@@ -66,7 +66,13 @@ Result<> failover(const Flags& flags) {
 // heard of it when this returns.
 Result<> set_paused(const Flags& flags, bool paused) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
-  const std::vector<NodeView> nodes = link.survey().nodes;
+  const Survey survey = link.survey();
+  const std::vector<NodeView>& nodes = survey.nodes;
+  // With a token that was revoked, no node would record it.
+  for (const NodeView& node : nodes) {
+    if (node.mistrust && std::ranges::none_of(nodes, &NodeView::answers))
+      TRY(survey.require_answering(node.member.name));
+  }
   TRY(link.store().update(link.config().shard, [&](ShardRecord& record) -> Result<> {
     // A write could make an etcd that has gone back in time look current.
     for (const NodeView& node : nodes) {

@@ -9,6 +9,7 @@
 #include "cli/shard_kit.h"
 #include "cli/shard_link.h"
 #include "log/log.h"
+#include "node/admin/audit_outbox.h"
 #include "node/admin/routes.h"
 #include "node/common/time_limit.h"
 #include "node/config/repo_settings.h"
@@ -180,6 +181,13 @@ Result<> roll_back_stopped(const RollbackFlags& flags) {
 
   TRY(keep_shard_settings(*repository, config.data_dir));
   TRY(leave_given_numbers(config.data_dir, timeline, given_up));
+  TRY(admin::AuditOutbox::leave_in(
+      config.data_dir,
+      {.time = wall_now(),
+       .kind = sql::AuditEntry::Kind::kCommand,
+       .author = "(the node's machine)",
+       .client = caller(),
+       .text = fmt::format("rollback of the stopped shard on {} to {}", flags.node, target)}));
   TRY(fault_point("rollback.before_record"));
   Break rollback = given_up.as_break(Break::Kind::kRestore, before, kept);
   // A run that was cut short has begun a timeline at the target, so this one begins somewhere past that.
@@ -325,6 +333,7 @@ Result<> roll_back_running(const RollbackFlags& flags) {
   request["serving"] = running_members(last_look);
   request["permissions"] = trial.at("permissions");
   request["dry_run"] = false;
+  if (plan.last_commit) request["time"] = format_time(plan.last_commit->time);
   // Until here, a signal ends the command. Now it hangs up, which stops the leader.
   ProgressLine progress;
   const Result<Json> summary =

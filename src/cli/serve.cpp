@@ -9,6 +9,8 @@
 #include "cli/etcd_start.h"
 #include "cli/own_etcd.h"
 #include "cli/process.h"
+#include "node/admin/audit_outbox.h"
+#include "node/admin/operators.h"
 #include "node/admin/routes.h"
 #include "node/config/etcd_files.h"
 #include "runtime/background_log.h"
@@ -45,14 +47,14 @@ Result<EtcdTls::Texts> accept_etcd_tls(const Config& config) {
 // A header is one short line, and the server trims it and decodes its escapes.
 Result<> check_tokens_fit_a_header(const Config& config) {
   constexpr std::size_t kLongestToken = 8000;
-  const std::regex altered(R"([\x00\r\n]|[ \t]$|%[[:xdigit:]]{2}|%u[[:xdigit:]]{4})");
+  const std::regex altered(R"([\x00\r]|\n.*\n|[ \t](\n|$)|%[[:xdigit:]]{2}|%u[[:xdigit:]]{4})");
   for (const Secret* token : {&config.admin_token, &config.monitor_token}) {
     if (token->value.size() <= kLongestToken && !std::regex_search(token->value, altered)) continue;
-    return fail(
-        ErrorCode::kInvalid,
-        "nobody can send the token in {}. It must be one short line, without a final blank or an escape "
-        "such as %20; `openssl rand -hex 32` makes one",
-        token->file.string());
+    return fail(ErrorCode::kInvalid,
+                "nobody can send the token in {}. It must be one short line, or two during a change, without "
+                "a final blank or an escape "
+                "such as %20; `openssl rand -hex 32` makes one",
+                token->file.string());
   }
   return {};
 }
@@ -110,11 +112,17 @@ Result<> serve(const ShardChoice& choice) {
   report_info("node.starting", "{} of shard {}, Tideline {}, pid {}", config.name, config.shard,
               TIDELINE_VERSION, getpid());
   const auto node = TRY(Node::start(config));
+  // The token is read anew, since a reload may have replaced it.
+  admin::AuditOutbox outbox(*node, config.data_dir, [&config] {
+    return admin::Credentials{Secret::read(config.admin_token.file).value_or(config.admin_token).value,
+                              config.loaded_tls};
+  });
   admin::ServerOptions options{.listen = config.admin_listen,
                                .tls = config.loaded_tls,
                                .admin_token = config.admin_token.value,
-                               .monitor_token = config.monitor_token.value};
-  const auto server = TRY(admin::Server::start(std::move(options), admin::routes_for(*node)));
+                               .monitor_token = config.monitor_token.value,
+                               .operators_file = admin::operators_file(config.admin_token.file)};
+  const auto server = TRY(admin::Server::start(std::move(options), admin::routes_for(*node, outbox)));
 
   int ending = 0;
   while (sigwait(&awaited, &ending) == 0 && ending == SIGHUP) {

@@ -47,19 +47,6 @@ class Inquiry {
   std::vector<Task> askers_;
 };
 
-// Who runs this command, for the nodes' logs. Under sudo, that is who asked for it.
-const std::string& caller() {
-  static const std::string name = [] {
-    std::array<char, 256> host{};
-    gethostname(host.data(), host.size() - 1);
-    for (const char* variable : {"SUDO_USER", "USER"}) {
-      if (const char* user = secure_getenv(variable)) return fmt::format("{}@{}", user, host.data());
-    }
-    return fmt::format("user {}@{}", getuid(), host.data());
-  }();
-  return name;
-}
-
 void show_waiting(ProgressLine& progress, const NodeView& node, Lsn& first_seen, Lsn goal) {
   if (node.answers() && node.status.at("copy").is_object()) {
     const Json& copy = node.status.at("copy");
@@ -79,6 +66,18 @@ bool is_too_old(std::string_view version) {
 }
 
 }  // namespace
+
+const std::string& caller() {
+  static const std::string name = [] {
+    std::array<char, 256> host{};
+    gethostname(host.data(), host.size() - 1);
+    for (const char* variable : {"SUDO_USER", "USER"}) {
+      if (const char* user = secure_getenv(variable)) return fmt::format("{}@{}", user, host.data());
+    }
+    return fmt::format("user {}@{}", getuid(), host.data());
+  }();
+  return name;
+}
 
 Member member_of(const Config& node) {
   return {node.name, node.zone, node.peer_address, node.client_address, node.admin_address};
@@ -288,6 +287,14 @@ Result<Json> ShardLink::call(const Member& node, std::string_view operation, con
   Json named = arguments;
   named[admin::kCallerField] = caller();
   return admin::call(node.admin, credentials_, operation, named, options);
+}
+
+void ShardLink::record_command(const Json& what) const {
+  const auto takes_it = [&](const NodeView& node) {
+    return node.answers() && call(node.member, "command", what);
+  };
+  if (std::ranges::none_of(survey().nodes, takes_it))
+    note("No node could record this command in the audit trail.");
 }
 
 Result<Json> ShardLink::call_with_progress(const Member& node, std::string_view operation,

@@ -14,6 +14,8 @@ namespace tideline::cli {
 
 using admin::Json;
 
+// Who runs this command, by the environment. Under sudo, that is who asked for it.
+[[nodiscard]] const std::string& caller();
 [[nodiscard]] Member member_of(const Config& node);
 
 struct NodeView {
@@ -82,6 +84,9 @@ class ShardLink {
   // The same, with a progress line.
   [[nodiscard]] Result<Json> call_with_progress(const Member& node, std::string_view operation,
                                                 const Json& arguments = Json::object()) const;
+
+  // For work that the command does itself: has a node put it into the audit trail, or says that none could.
+  void record_command(const Json& what) const;
 
   // Shows progress until these nodes serve. Fails if a local one stops or one turns unusable.
   [[nodiscard]] Result<Survey> await_serving(const std::vector<std::string>& names,

@@ -116,15 +116,27 @@ bool search_backwards(ByteView bytes, Accept accept) {
 
 }  // namespace
 
+// Comes before an author, where older commits have their transaction. No varint is written like this.
+constexpr ByteView kAuthorMark{"\x80\0", 2};
+
 void CommitPayload::encode(Bytes& out) const {
-  Encoder(out).put(time).put_varint(transaction).put_raw(summary);
+  Encoder encoder(out);
+  encoder.put(time);
+  if (!author.empty()) encoder.put_raw(kAuthorMark).put_sized(author);
+  encoder.put_varint(transaction).put_raw(summary);
 }
 
 void CommitPayload::set_time(Bytes& encoded, WallTime time) { store(encoded.data(), time); }
 
 Result<CommitPayload> CommitPayload::decode(ByteView payload) {
   Decoder in(payload);
-  const CommitPayload decoded{in.get<WallTime>(), in.get_varint(), in.rest()};
+  CommitPayload decoded{in.get<WallTime>()};
+  if (in.rest().starts_with(kAuthorMark)) {
+    (void)in.get_raw(kAuthorMark.size());
+    decoded.author = in.get_sized();
+  }
+  decoded.transaction = in.get_varint();
+  decoded.summary = in.rest();
   if (!in.ok()) return fail(ErrorCode::kCorrupt, "a commit record is damaged: its payload is too short");
   return decoded;
 }

@@ -35,6 +35,7 @@ struct CommitPayload {
   WallTime time;
   std::uint64_t transaction = 0;
   ByteView summary;  // What it wrote, for people; txn's encoding.
+  ByteView author;   // Who made it; sql's encoding. Empty before release 0.7.0, and for a node's own work.
 
   void encode(Bytes& out) const;
   static void set_time(Bytes& encoded, WallTime time);

@@ -336,6 +336,11 @@ class RunningNode final : public Node {
     return report;
   }
 
+  Result<> with_sql(const std::function<Result<>(sql::Engine&)>& use) override {
+    const auto instance = service_.serving.borrow();
+    return instance ? use(instance->sql()) : fail(not_serving());
+  }
+
   std::vector<sql::SessionInfo> sessions() override {
     const auto instance = service_.serving.borrow();
     return instance ? instance->sql().sessions() : std::vector<sql::SessionInfo>{};

@@ -101,6 +101,8 @@ class Node {
   // kNotFound if the node never discarded anything.
   [[nodiscard]] virtual Result<DiscardedReport> discarded() = 0;
 
+  // kUnavailable unless the node serves. The engine lasts for the call, which must be short.
+  [[nodiscard]] virtual Result<> with_sql(const std::function<Result<>(sql::Engine&)>& use) = 0;
   [[nodiscard]] virtual std::vector<sql::SessionInfo> sessions() = 0;
   [[nodiscard]] virtual Result<CommitWatch> watch_commits() = 0;
   virtual bool kill_session(std::uint32_t id) = 0;

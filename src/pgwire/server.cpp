@@ -366,6 +366,7 @@ class ClientServer final : public Server {
     }
     const std::scoped_lock lock(mutex_);
     if (wrong_password) ++stats_.failed_logins;
+    if (wrong_password && engine_ != nullptr) engine_->note_wrong_password(login);
     const bool superuser = TRY(authenticated).superuser;
     const bool reserved = superuser && superuser_sessions_ < kSuperuserSessions;
     if (stats_.sessions >= most_sessions_ && !reserved) return too_many_clients();

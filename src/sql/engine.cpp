@@ -1,10 +1,12 @@
 #include "sql/engine.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "pages/pages.h"
 #include "runtime/fault.h"
 #include "runtime/sync.h"
+#include "sql/catalog/audit_trail.h"
 #include "sql/catalog/rows.h"
 #include "sql/catalog/slot_tree.h"
 #include "sql/catalog/successors.h"
@@ -13,7 +15,9 @@
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/temporary.h"
 #include "sql/exec/key_watcher.h"
+#include "sql/exec/login.h"
 #include "sql/session/connection.h"
+#include "sql/session/login_log.h"
 #include "sql/session/old_indexes.h"
 #include "sql/tickets.h"
 #include "sql/types/text.h"
@@ -130,6 +134,7 @@ class SqlEngine final : public Engine {
                    options_.helper_threads},
                   {watch_foreign_keys}} {
     services_.read_only = options_.read_only;
+    if (options_.may_write_new_formats) services_.may_write_new_formats = options_.may_write_new_formats;
     services_.sessions_may_write = options_.sessions_may_write;
   }
 
@@ -178,7 +183,7 @@ class SqlEngine final : public Engine {
       return fail(ErrorCode::kUnavailable, "the first primary has not yet created the catalog");
     const StoredRole* role = catalog->find_role(name);
     if (role == nullptr) return std::nullopt;
-    return Role{role->name, role->verifier, role->can_login, role->superuser};
+    return Role{role->name, has_expired(*role) ? "" : role->verifier, role->can_login, role->superuser};
   }
 
   Outcome<std::unique_ptr<Session>> connect(const Login& login, Client& client) override {
@@ -198,10 +203,13 @@ class SqlEngine final : public Engine {
                                                 client, [this, id] {
                                                   const std::scoped_lock closing(mutex_);
                                                   sessions_.erase(id);
+                                                  counted_.erase(id);
                                                 });
     sessions_[id] = session.get();
     lock.unlock();
-    const Outcome<> logged_in = session->log_in(login);
+    Outcome<> logged_in = session->log_in(login);
+    if (logged_in) logged_in = count_against_limit(id, login);
+    logins_.note(login, logged_in ? "" : logged_in.error().message);
     if (logged_in) return session;
     TRY(prove_refusal());
     return std::unexpected(logged_in.error());
@@ -278,7 +286,71 @@ class SqlEngine final : public Engine {
     return writes;
   }
 
+  void note_wrong_password(const Login& login) override { logins_.note_wrong_password(login); }
+  std::vector<AuditEntry> recent_logins() override { return logins_.recent(); }
+
+  std::string name_role(std::uint32_t oid) override {
+    const CatalogPtr catalog = newest_catalog().value_or(std::make_shared<Catalog>());
+    if (const StoredRole* role = catalog->find_role(oid)) return role->name;
+    txn::Transaction transaction(services_.database);
+    transaction.begin();
+    return as_result([&] { return former_role_name(transaction, oid); })
+        .value_or(std::nullopt)
+        .value_or(fmt::format("#{}", oid));
+  }
+
+  Result<std::vector<AuditEntry>> audit_trail(WallTime since, std::size_t most) override {
+    txn::Transaction transaction(services_.database);
+    transaction.begin();
+    std::vector<AuditEntry> entries;
+    TRY(as_result([&] {
+      read_trail(transaction, since, [&](AuditEntry entry) {
+        entries.push_back(std::move(entry));
+        return entries.size() < most;
+      });
+      return true;
+    }));
+    TRY(await_saved(transaction, now() + kLoginPatience));
+    return entries;
+  }
+
+  Result<> add_to_audit_trail(std::span<const AuditEntry> entries, Duration patience) override {
+    if (!services_.leads() || !services_.may_write_new_formats())
+      return fail(ErrorCode::kUnavailable, "this node cannot write the audit trail now");
+    txn::Transaction transaction(services_.database);
+    transaction.begin();
+    transaction.mark_as_vital();
+    // An earlier try may have left them here, but unsaved. So there is always a commit to wait for.
+    TRY(transaction.claim_id());
+    TRY(as_result([&] {
+      for (const AuditEntry& entry : entries) {
+        if (!is_in_trail(transaction, entry)) add_fact_to_trail(transaction, entry);
+      }
+      return true;
+    }));
+    transaction.mark_as_unlisted();
+    TRY(transaction.commit());
+    return await_saved(transaction, now() + patience);
+  }
+
  private:
+  // CONNECTION LIMIT. Each node counts its own sessions.
+  Outcome<> count_against_limit(std::uint32_t id, const Login& login) {
+    const CatalogPtr catalog = services_.catalogs.newest();
+    const StoredRole* role = catalog ? catalog->find_role(login.user) : nullptr;
+    if (role == nullptr) return {};
+    const std::scoped_lock lock(mutex_);
+    if (role->connection_limit >= 0 && !role->superuser &&
+        std::ranges::count(std::views::values(counted_), role->oid) >= role->connection_limit) {
+      return std::unexpected(
+          Diagnostic{.severity = "FATAL",
+                     .sqlstate = "53300",
+                     .message = fmt::format("too many connections for role \"{}\"", role->name)});
+    }
+    counted_[id] = role->oid;
+    return {};
+  }
+
   Result<> await_saved(const txn::Transaction& transaction, Instant deadline) {
     const Watermark& saved = services_.database.cache().log().saved();
     while (!saved.wait(transaction.dependency(), now() + 50ms)) {
@@ -337,12 +409,14 @@ class SqlEngine final : public Engine {
 
   EngineOptions options_;
   SlowLog slow_log_;
+  LoginLog logins_;
   Services services_;
   SharedStatements statements_{services_.workspace.budget};
   Tickets tickets_{services_};
   Mutex mutex_;
   std::map<std::uint32_t, Connection*> sessions_;  // Guarded by mutex_, as is last_id_.
   std::uint32_t last_id_ = 0;
+  std::map<std::uint32_t, Oid> counted_;  // The role of each that has logged in. Guarded likewise.
   Task eraser_;
   Task sweeper_;
   Task index_settler_;

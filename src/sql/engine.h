@@ -17,6 +17,7 @@
 #include "runtime/file.h"
 #include "runtime/task.h"
 #include "runtime/wait_times.h"
+#include "sql/audit.h"
 #include "sql/client.h"
 #include "sql/session.h"
 
@@ -40,6 +41,15 @@ struct Leadership {
   std::function<Result<>(std::uint64_t ticket, Instant deadline, const std::stop_token& stop)> confirm;
 };
 
+// What a primary knows of one of its standbys.
+struct StandbyInfo {
+  std::string name;
+  std::uint64_t flushed = 0;  // Log positions.
+  std::uint64_t replayed = 0;
+  bool serves = false;
+  bool saves_writes = false;  // It is in the sync set.
+};
+
 struct EngineOptions {
   Path temporary_dir;                            // For sorts, joins and groupings that spill.
   std::uint64_t work_memory_bytes = 64 * kMiB;   // One sort, join or grouping, before it spills.
@@ -50,9 +60,12 @@ struct EngineOptions {
   // Set once a new primary has done its own work. Until then, sessions are a standby's. Null: at once.
   const std::atomic<bool>* sessions_may_write = nullptr;
 
-  Leadership leadership;              // Empty: there is nobody to ask.
-  ReplicationSlots* slots = nullptr;  // Optional, and outlives the engine.
-  Subscriber* subscriber = nullptr;   // Likewise.
+  // Whether the shard's feature level is this release's. Empty: it is.
+  std::function<bool()> may_write_new_formats;
+  std::function<std::vector<StandbyInfo>()> standbys;  // Those that are connected. Empty: none.
+  Leadership leadership;                               // Empty: there is nobody to ask.
+  ReplicationSlots* slots = nullptr;                   // Optional, and outlives the engine.
+  Subscriber* subscriber = nullptr;                    // Likewise.
   // Optional, and outlives the engine: for each commit, from its place in the log until it may be answered.
   Histogram* commit_times = nullptr;
 };
@@ -126,6 +139,7 @@ class Engine {
   [[nodiscard]] virtual ReplicationSlots* slots() const { return nullptr; }
   [[nodiscard]] virtual Subscriber* subscriber() const { return nullptr; }
   [[nodiscard]] virtual Tickets* tickets() { return nullptr; }
+  [[nodiscard]] virtual std::vector<StandbyInfo> standbys() const { return {}; }
   // The newest, once it is saved.
   [[nodiscard]] virtual Result<std::shared_ptr<const Catalog>> saved_catalog(Duration /*patience*/) {
     return fail(ErrorCode::kUnavailable, "this engine has no catalog");
@@ -147,6 +161,24 @@ class Engine {
 
   // Names the tables and keys of a CommitPayload's summary, by the catalog as it is now.
   [[nodiscard]] virtual std::vector<DescribedWrite> describe_commit(ByteView summary) = 0;
+
+  // The name of a role, even of a dropped one. Its number if that is not known.
+  [[nodiscard]] virtual std::string name_role(std::uint32_t oid) { return std::to_string(oid); }
+  // For a login that never came to connect().
+  virtual void note_wrong_password(const Login& /*login*/) {}
+  // The last few thousand on this node, refused ones too.
+  [[nodiscard]] virtual std::vector<AuditEntry> recent_logins() { return {}; }
+  // The oldest entries from that time on, once they are saved.
+  [[nodiscard]] virtual Result<std::vector<AuditEntry>> audit_trail(WallTime /*since*/,
+                                                                    std::size_t /*most*/) {
+    return {};
+  }
+  // On a primary. Returns once they are saved. Those that the trail
+  // has already are left out.
+  [[nodiscard]] virtual Result<> add_to_audit_trail(std::span<const AuditEntry> /*entries*/,
+                                                    Duration /*patience*/) {
+    return {};
+  }
 };
 
 }  // namespace tideline::sql

@@ -51,7 +51,8 @@ std::string any_text(const Definition& /*setting*/, std::string_view text) { ret
 
 std::string short_text(const Definition& /*setting*/, std::string_view text) {
   std::string clean(text.substr(0, kMaxNameBytes));
-  std::ranges::replace_if(clean, [](char c) { return c < ' ' || c > '~'; }, '?');
+  std::ranges::replace_if(
+      clean, [](char c) { return c < ' ' || c > '~'; }, '?');
   return clean;
 }
 
@@ -174,6 +175,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"max_index_keys", "32", nullptr},
     {"max_replication_slots", "100", nullptr},
     {"password_encryption", "scram-sha-256", fixed},
+    {"role", "none", any_text},
     {"row_security", "on", flag},
     {"scram_iterations", "4096", fixed, true},
     {"search_path", "\"$user\", public", identifiers, true},
@@ -336,6 +338,10 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
   }
   Choice choice = value ? Choice{setting.normalize(setting, *value), true} : entries_[index].initial;
   if (setting.normalize == date_style && choice.text.empty()) choice = entries_[index].values.current;
+  if (setting.name == "role" && choose_role) {
+    const ChosenRole chosen = choose_role(value.value_or("none"));
+    if (value) choice.role = chosen;
+  }
   assign(index, std::move(choice), local);
   derive_effects();
 }
@@ -373,7 +379,9 @@ void Settings::release(const Mark& mark) noexcept {
 }
 
 void Settings::reset_all() {
-  for (std::size_t i = 0; i < entries_.size(); ++i) assign(i, entries_[i].initial, false);
+  for (std::size_t i = 0; i < entries_.size(); ++i) {
+    if (entries_[i].name != "role") assign(i, entries_[i].initial, false);
+  }
   derive_effects();
 }
 
@@ -388,7 +396,9 @@ void Settings::force(std::string_view name, std::string_view value) {
 }
 
 void Settings::keep_as_defaults() {
-  for (Entry& entry : entries_) entry.initial = entry.values.current;
+  for (Entry& entry : entries_) {
+    if (entry.name != "is_superuser") entry.initial = entry.values.current;  // That stays the login's.
+  }
   undo_.clear();
   newest_mark_ = 0;
 }
@@ -518,6 +528,11 @@ void Settings::derive_effects() {
   effects_.default_isolation = parse_isolation(value_of("default_transaction_isolation"));
   effects_.default_read_only = value_of("default_transaction_read_only") == "on";
   effects_.as_of = value_of("tideline.as_of");
+  effects_.row_security = value_of("row_security") == "on";
+  const ChosenRole role = std::ranges::find(entries_, "role", &Entry::name)->values.current.role;
+  effects_.role = role.oid;
+  Entry& superuser = *std::ranges::find(entries_, "is_superuser", &Entry::name);
+  superuser.values.current.text = role.oid == 0 ? superuser.initial.text : (role.superuser ? "on" : "off");
   effects_.confirms_at_commit = value_of("tideline.confirm") == "commit";
   effects_.wants_warnings = value_of("client_min_messages") != "error";
   effects_.wants_notices = effects_.wants_warnings && value_of("client_min_messages") != "warning";
@@ -527,14 +542,15 @@ void Settings::derive_effects() {
   format_.iso_intervals = value_of("IntervalStyle") == "iso_8601";
   changed_ = true;
 
-  const auto& [dates, is_given] = std::ranges::find(entries_, "DateStyle", &Entry::name)->values.current;
+  const auto& [dates, is_given, no_role] =
+      std::ranges::find(entries_, "DateStyle", &Entry::name)->values.current;
   format_.date_order_is_chosen = is_given;
   effects_.avoids_whole_tables = value_of("enable_seqscan") == "off";
   const std::string binding =
       std::to_string(private_mark_) + ' ' +
-      fmt::format("{:d}{} {:d} {:d} {} {} {}\n{}", effects_.is_replica, value_of("enable_seqscan"),
-                  format_.date_order_is_chosen, format_.iso_intervals, format_.extra_float_digits, dates,
-                  value_of("TimeZone"), value_of("search_path"));
+      fmt::format("{:d}{:d}{} {:d} {:d} {} {} {}\n{}", effects_.is_replica, effects_.row_security,
+                  value_of("enable_seqscan"), format_.date_order_is_chosen, format_.iso_intervals,
+                  format_.extra_float_digits, dates, value_of("TimeZone"), value_of("search_path"));
   if (binding == std::exchange(effects_.binding, binding)) return;
   format_.first_in_date = static_cast<DateField>(dates[dates.size() - 3]);
   format_.time_zone = TimeZone::from_setting(value_of("TimeZone"));

@@ -1,6 +1,7 @@
 // A session's run-time parameters. Changes are transactional, as in PostgreSQL.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -41,6 +42,8 @@ class Settings {
     bool wants_notices = true;
     bool wants_warnings = true;
     bool is_replica = false;
+    bool row_security = true;               // Off, a statement that a policy would limit fails.
+    std::uint32_t role = 0;                 // By SET ROLE. Zero for none.
     std::optional<bool> prefers_variables;  // To columns of the same name.
     std::string binding;                    // All the values that have a say in how a text binds.
   };
@@ -49,13 +52,18 @@ class Settings {
     std::string value;
   };
 
+  struct ChosenRole {
+    std::uint32_t oid = 0;
+    bool superuser = false;
+  };
+
   // Keeps `format` up to date.
   explicit Settings(FormatContext& format, MemoryAccount* account = nullptr);
 
   // Names are in any case. Without a value, restores the session's default. Throws 42704, 22023,
   // 55P02, or 0A000 for a value that PostgreSQL has and Tideline lacks.
   void set(std::string_view name, std::optional<std::string_view> value, bool local);
-  void reset_all();
+  void reset_all();  // But for the role.
   // For the server: skips the checks, and survives any rollback.
   void force(std::string_view name, std::string_view value);
   // For a subscription's session, and for good.
@@ -123,10 +131,14 @@ class Settings {
     return std::exchange(changed_, false);
   }
 
+  // Gives what a name for the setting "role" stands for, or throws. Without it, any name is taken for none.
+  std::function<ChosenRole(std::string_view)> choose_role;
+
  private:
   struct Choice {
     std::string text;
     bool is_given = false;  // By a SET or at login, even if it equals the built-in default.
+    ChosenRole role;        // Another role may get its name.
   };
   struct Values {
     Choice current;

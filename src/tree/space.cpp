@@ -82,6 +82,21 @@ Result<FreePages> Space::free_pages(PageSource& source, std::uint64_t page_count
   return free;
 }
 
+Result<std::map<Owner, std::uint64_t>> Space::pages_by_owner(PageCache& cache) {
+  std::map<Owner, std::uint64_t> pages;
+  for (Extent first = 0, extents = 1; first < extents; first += kGroupExtents) {
+    const PagePin pin = TRY(cache.pin_written(page_id(first_page(first))));
+    const ReadLatch map(pin);
+    if (kind_of(map.body()) != PageKind::kSpaceMap) continue;
+    if (first == 0) extents = load<MapHeader>(map.body()).extents;
+    for (Extent extent = first; extent < first + kGroupExtents; ++extent) {
+      if (const MapEntry entry = entry_of(map.body(), extent); entry.used != 0)
+        pages[entry.owner] += std::popcount(entry.used);
+    }
+  }
+  return pages;
+}
+
 Result<bool> Space::owns(PageCache& cache, Owner owner, PageNumber page) {
   if (page < kExtentPages) return true;
   const PagePin pin = TRY(cache.pin_written(map_of(page)));

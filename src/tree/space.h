@@ -61,8 +61,9 @@ class Space {
 
   // Large values get extents of their own, so that their places make few and large holes.
   enum class Use : bool { kOther, kValue };
-  // These two work on any node. Each reads the maps.
+  // These three work on any node. Each reads the maps.
   [[nodiscard]] static Result<FreePages> free_pages(PageSource& source, std::uint64_t page_count);
+  [[nodiscard]] static Result<std::map<Owner, std::uint64_t>> pages_by_owner(PageCache& cache);
   [[nodiscard]] static Result<bool> owns(PageCache& cache, Owner owner, PageNumber page);
 
   // Gives a free page of the owner's for that use, or else one in the lowest free extent. Hold no latch.

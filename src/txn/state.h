@@ -96,6 +96,7 @@ class TransactionState {
   // Kept only so that they are not allocated again.
   VersionDraft draft;
   Bytes commit_payload;
+  Bytes author;
   Bytes large_reference;
   std::vector<PageNumber> large_pages;
 };

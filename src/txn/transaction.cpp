@@ -185,7 +185,7 @@ Result<> TransactionState::undo_since(const Savepoint& since) {
 Lsn TransactionState::log_commit() {
   if (notes.in_use()) notes.flush();
   commit_payload.clear();
-  CommitPayload{{}, static_cast<std::uint64_t>(lane.id()), summary.finish()}.encode(commit_payload);
+  CommitPayload{{}, static_cast<std::uint64_t>(lane.id()), summary.finish(), author}.encode(commit_payload);
   const WriteLatch status(lane.status_page());
   Change change(database.cache);
   change.stamp_position(status, lane.status().offset + offsetof(StatusRecord, commit));
@@ -324,6 +324,8 @@ Result<> Transaction::rollback_to(const Savepoint& savepoint) {
 }
 
 void Transaction::leave_out_of_summaries(TreeId tree) { state_->summary.leave_out(tree); }
+void Transaction::set_author(Bytes author) { state_->author = std::move(author); }
+
 void Transaction::mark_as_unlisted() { state_->summary.mark_as_unlisted(); }
 void Transaction::mark_as_vital() { state_->is_vital = true; }
 

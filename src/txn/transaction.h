@@ -356,6 +356,8 @@ class Transaction {
   // This session's commits will not list their writes to the tree, which follow from others, as an index's
   // do.
   void leave_out_of_summaries(TreeId tree);
+  // The CommitPayload::author of this session's commits from now on.
+  void set_author(Bytes author);
   // Lists of commits leave this one out, if it wrote only to such trees.
   void mark_as_unlisted();
   // For a few small writes that must go on while others are refused. They pass the log's limit, and may use

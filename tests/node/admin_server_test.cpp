@@ -15,19 +15,23 @@ class AdminServerTest : public testing::Test {
  protected:
   AdminServerTest() {
     Routes routes;
-    routes.operations["echo"].run = [this](const Json& given, const std::stop_token&) -> Result<Json> {
+    routes.operations["echo"].run = [this](const Json& given, const std::stop_token&,
+                                           const Caller&) -> Result<Json> {
       ++calls_;
       return given.at("text");
     };
-    routes.operations["refuse"].run = [](const Json&, const std::stop_token&) -> Result<Json> {
+    routes.operations["refuse"].run = [](const Json&, const std::stop_token&, const Caller&) -> Result<Json> {
       return fail(ErrorCode::kConflict, "not now");
     };
-    routes.operations["endless"] = {[this](const Json&, const std::stop_token& stop) -> Result<Json> {
-                                      sleep_for(1h, stop);
-                                      endless_stopped_.count_down();
-                                      return Json();
-                                    },
-                                    [] { return Progress{"working", 1, 2}; }};
+    routes.operations["endless"] = {
+        [this](const Json&, const std::stop_token& stop, const Caller&) -> Result<Json> {
+          sleep_for(1h, stop);
+          endless_stopped_.count_down();
+          return Json();
+        },
+        [] {
+          return Progress{"working", 1, 2};
+        }};
     routes.pages["/metrics"] = [] { return Page{.body = "figures"}; };
     server_ = Server::start({.listen = {"127.0.0.1", 0}, .admin_token = "admin", .monitor_token = "monitor"},
                             routes)
@@ -88,16 +92,17 @@ TEST(AdminServer, AHangUpIsNoticedWithoutAnotherWrite) {
   std::atomic<int> reports = 0;
   std::latch stopped{1};
   Routes routes;
-  routes.operations["endless"] = {[&](const Json&, const std::stop_token& stop) -> Result<Json> {
-                                    sleep_for(1h, stop);
-                                    stopped.count_down();
-                                    return Json();
-                                  },
-                                  [&] {
-                                    ++reports;
-                                    leave.request_stop();
-                                    return Progress{"working", 1, 2};
-                                  }};
+  routes.operations["endless"] = {
+      [&](const Json&, const std::stop_token& stop, const Caller&) -> Result<Json> {
+        sleep_for(1h, stop);
+        stopped.count_down();
+        return Json();
+      },
+      [&] {
+        ++reports;
+        leave.request_stop();
+        return Progress{"working", 1, 2};
+      }};
   const auto server = Server::start({.listen = {"127.0.0.1", 0}, .admin_token = "admin"}, routes).value();
   EXPECT_FALSE(call(server->address(), {"admin"}, "endless", Json::object(), {.stop = leave.get_token()}));
   stopped.wait();

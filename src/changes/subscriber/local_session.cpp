@@ -86,8 +86,8 @@ std::map<sql::Oid, sql::PublisherPosition> LocalSession::progress() {
 void LocalSession::as_owner_of(const sql::Table& table, const std::function<void()>& write) {
   sql::Runtime& session = runtime();
   const sql::Oid role = subscription_.run_as_owner ? subscription_.owner : table.owner;
-  const sql::Override rights(session.role_oid, role);
-  const sql::Override user(session.user_oid, role);
+  const sql::Override rights(session.lent_role, role);
+  const sql::Override user(session.lent_user, role);
   const sql::Settings::ScopedMark settings(session.settings);
   write();
   sql::end_settings_of_owner(session, settings);

@@ -541,6 +541,10 @@ class LostRows {
     if (!created.key.empty()) parts.push_back(fmt::format("PRIMARY KEY ({})", comma_list(created.key)));
     // It is logged all the same. But no publication has it, so it stops no subscriber that lacks it.
     TRY(present_.run(fmt::format("CREATE UNLOGGED TABLE {} ({})", created.name, comma_list(parts))));
+    // Else a member of pg_read_all_data would see rows here that a policy hides from it.
+    const std::string policed = "SELECT FROM pg_class WHERE relrowsecurity LIMIT 1";
+    if (!TRY(past_.run(policed)).empty() || !TRY(present_.run(policed)).empty())
+      TRY(present_.run(fmt::format("ALTER TABLE {} ENABLE ROW LEVEL SECURITY", created.name)));
     return created;
   }
 
@@ -607,6 +611,13 @@ Result<Salvage> copy_lost_rows(SqlConnection& past, SqlConnection& present, cons
   const std::string oid = TRY(find_named_table(past, present, search.table));
   const std::string schema = TRY(present.run("SELECT quote_ident(" + sql_literal(search.schema) + ')'))[0][0];
   TRY(present.run("CREATE SCHEMA " + schema));
+  // Default privileges must not open it to those who may not read the original tables.
+  const TextRows others =
+      TRY(present.run("SELECT string_agg(', ' || quote_ident(rolname), '') FROM pg_roles WHERE oid >= 16384 "
+                      "AND rolname <> current_user "
+                      "HAVING EXISTS (SELECT FROM pg_default_acl WHERE defaclobjtype = 'n')"));
+  if (!others.empty())
+    TRY(present.run(fmt::format("REVOKE ALL ON SCHEMA {} FROM PUBLIC{}", schema, others[0][0])));
   return LostRows(past, present, schema, search).search(oid);
 }
 

@@ -64,7 +64,7 @@ Result<Json> call(const Address& node, const Credentials& credentials, std::stri
   httplib::Request request;
   request.method = "POST";
   request.path = fmt::format("{}{}", kOperationPrefix, operation);
-  request.set_header("Authorization", "Bearer " + credentials.token);
+  request.set_header("Authorization", "Bearer " + credentials.token.substr(0, credentials.token.find('\n')));
   request.set_header("Content-Type", "application/json");
   request.body = line_of(arguments);
   request.content_receiver = [&](const char* bytes, std::size_t size, std::uint64_t, std::uint64_t) {

@@ -12,7 +12,7 @@
 namespace tideline::admin {
 
 struct Credentials {
-  std::string token;
+  std::string token;                // Only its first line is sent.
   std::shared_ptr<TlsContext> tls;  // Null for plain HTTP.
 };
 

@@ -3,6 +3,7 @@
 
 #include "base/crypto.h"
 #include "base/logging.h"
+#include "node/admin/audit_operations.h"
 #include "node/admin/routes.h"
 #include "node/config/units.h"
 
@@ -177,8 +178,9 @@ Result<Json> change_settings(Node& node, const Json& given, Stop stop) {
   return nothing(node.change_settings(changes, stop));
 }
 
-// A read is only answered; a change is also logged; long work also streams progress.
-enum class Kind : std::uint8_t { kRead, kChange, kLongWork };
+// A read is only answered. A change is also logged and audited, and long work also streams progress. A long
+// look changes nothing that an auditor would ask about.
+enum class Kind : std::uint8_t { kRead, kChange, kLongWork, kLongLook };
 
 struct Entry {
   std::string_view name;
@@ -197,7 +199,7 @@ constexpr auto kOperations = std::to_array<Entry>({
      const std::chrono::milliseconds drain(given.value("drain_ms", 0U));
      return Json{{"primary", TRY(node.switchover(given.value("to", ""), {.time = drain, .stop = stop}))}};
    }},
-  {"failover.plan", Kind::kLongWork, plan_failover},
+  {"failover.plan", Kind::kLongLook, plan_failover},
   {"failover", Kind::kLongWork, failover},
   {"pause", Kind::kChange, [](Node& node, const Json&, Stop) { return nothing(node.set_paused(true)); }},
   {"resume", Kind::kChange, [](Node& node, const Json&, Stop) { return nothing(node.set_paused(false)); }},
@@ -225,7 +227,7 @@ constexpr auto kOperations = std::to_array<Entry>({
      node.cancel_backup(given.at("id"));
      return nothing({});
    }},
-  {"checkpoint", Kind::kLongWork, [](Node& node, const Json& given, Stop stop) {
+  {"checkpoint", Kind::kLongLook, [](Node& node, const Json& given, Stop stop) {
      return nothing(node.checkpoint(std::chrono::milliseconds(given.value("spread_ms", 0U)), stop));
    }},
   {"restore-point", Kind::kLongWork, [](Node& node, const Json& given, Stop stop) -> Result<Json> {
@@ -238,28 +240,64 @@ constexpr auto kOperations = std::to_array<Entry>({
      return json_of(TRY(node.resync(stop)));
    }},
   // The command of 0.6.0 asks for this. A primary now does it as it begins to lead.
-  {"finish-upgrade", Kind::kLongWork, [](Node&, const Json&, Stop) -> Result<Json> { return Json::object(); }},
+  {"finish-upgrade", Kind::kLongLook, [](Node&, const Json&, Stop) -> Result<Json> { return Json::object(); }},
   {"rollback", Kind::kLongWork, roll_back},
   {"discarded", Kind::kRead, discarded},
   {"describe", Kind::kRead, describe},
   {"settings.show", Kind::kRead, show_settings},
   {"settings.change", Kind::kLongWork, change_settings},
   {"repository.change", Kind::kChange, only_log},
+  {"command", Kind::kChange, only_log},
   {"commits", Kind::kRead, describe_commits},
   {"sessions.list", Kind::kRead, list_sessions},
   {"sessions.kill", Kind::kChange, kill_session},
 });
 // clang-format on
 
-Operation operation_for(Node& node, const Entry& entry) {
-  Operation operation{[&node, &entry](Json given, Stop stop) {
-    const std::string caller = given.value(kCallerField, "an unnamed caller");
-    given.erase(kCallerField);
-    if (entry.kind != Kind::kRead)
-      report_info("admin.request", "{} {} by {}", entry.name, given.dump(), caller);
-    return entry.run(node, given, stop);
+// The entries that a rollback would take out of the trail. A statement may be much older than its commit.
+Result<std::vector<sql::AuditEntry>> entries_endangered_by(Node& node, const Json& rollback) {
+  const WallTime since = parse_time(rollback.value("time", "")).value_or(WallTime() + 24h) - 24h;
+  std::vector<sql::AuditEntry> entries;
+  TRY(node.with_sql([&](sql::Engine& engine) -> Result<> {
+    entries = TRY(engine.audit_trail(since, SIZE_MAX));
+    return {};
+  }));
+  return entries;
+}
+
+Result<Json> run_recorded(Node& node, AuditOutbox& outbox, const Entry& entry, Json given, Stop stop,
+                          const Caller& caller) {
+  constexpr std::size_t kMostShownBytes = 2000;
+  const std::string claimed = given.value(kCallerField, "an unnamed caller").substr(0, kMostShownBytes);
+  given.erase(kCallerField);
+  if (entry.kind == Kind::kRead) return entry.run(node, given, stop);
+  report_info("admin.request", "{} {} by {}, with {} from {}", entry.name, given.dump(), claimed,
+              caller.name.empty() ? "the admin token" : "the token of " + caller.name, caller.host);
+  const bool only_tries =
+      (entry.name == "rollback" || entry.name == "rewind") && given.value("dry_run", false);
+  if (entry.kind == Kind::kLongLook || only_tries) return entry.run(node, given, stop);
+
+  Json shown = given;
+  shown.erase("permissions");
+  const sql::AuditEntry command{
+      .time = wall_now(),
+      .kind = sql::AuditEntry::Kind::kCommand,
+      .author = caller.name.empty() ? std::string(kSharedTokenAuthor) : caller.name,
+      .client = fmt::format("{} ({})", caller.host, claimed),
+      .text = fmt::format("{} on {}{}", entry.name, node.status().name,
+                          shown.empty() ? "" : " " + shown.dump().substr(0, kMostShownBytes))};
+  // A node that does not serve has no trail to read, and must still be able to roll back.
+  std::vector<sql::AuditEntry> endangered =
+      entry.name == "rollback" ? entries_endangered_by(node, given).value_or(std::vector<sql::AuditEntry>())
+                               : std::vector<sql::AuditEntry>();
+  return outbox.record(command, std::move(endangered), [&] { return entry.run(node, given, stop); });
+}
+
+Operation operation_for(Node& node, AuditOutbox& outbox, const Entry& entry) {
+  Operation operation{[&](const Json& given, Stop stop, const Caller& caller) {
+    return run_recorded(node, outbox, entry, given, stop, caller);
   }};
-  if (entry.kind == Kind::kLongWork) operation.progress = [&node] { return progress_of(node.status()); };
+  if (entry.kind >= Kind::kLongWork) operation.progress = [&node] { return progress_of(node.status()); };
   return operation;
 }
 
@@ -294,9 +332,11 @@ Json json_of(const RollbackSummary& summary) {
           {"sequences", sequences}};
 }
 
-Routes routes_for(Node& node) {
+Routes routes_for(Node& node, AuditOutbox& outbox) {
   Routes routes;
-  for (const Entry& entry : kOperations) routes.operations.emplace(entry.name, operation_for(node, entry));
+  for (const Entry& entry : kOperations)
+    routes.operations.emplace(entry.name, operation_for(node, outbox, entry));
+  add_audit_operations(routes, node, outbox);
   routes.pages = {
       {"/health/primary", health(node, {NodeState::kPrimary})},
       {"/health/standby", health(node, {NodeState::kStandby})},

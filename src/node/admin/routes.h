@@ -6,8 +6,10 @@
 
 namespace tideline::admin {
 
-// The node must outlive the routes.
-[[nodiscard]] Routes routes_for(Node& node);
+class AuditOutbox;
+
+// Both must outlive the routes.
+[[nodiscard]] Routes routes_for(Node& node, AuditOutbox& outbox);
 
 [[nodiscard]] Json json_of(const NodeStatus& status);
 [[nodiscard]] Json json_of(const Rejoin& rejoin);

@@ -7,6 +7,7 @@
 #include "base/crypto.h"
 #include "base/logging.h"
 #include "node/admin/http_stream.h"
+#include "node/admin/operators.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 
@@ -19,7 +20,9 @@ constexpr Duration kRequestLimit = 10s;
 constexpr Duration kProgressInterval = 200ms;
 constexpr Duration kListeningTime = 5ms;
 constexpr const char* kAnswerType = "application/x-ndjson";
-constexpr const char* kAccessHeader = "Access";  // Ours alone, since sift() drops a client's.
+constexpr const char* kAccessHeader = "Access";      // Ours alone, since sift() drops a client's.
+constexpr const char* kOperatorHeader = "Operator";  // Likewise.
+constexpr const char* kHostHeader = "Caller-Host";
 
 enum class Access : std::uint8_t { kNone, kMonitor, kAdmin };
 
@@ -55,10 +58,15 @@ void answer(httplib::Response& response, const Result<Json>& outcome) {
   response.set_content(last_line(outcome), kAnswerType);
 }
 
-Result<Json> run(const Operation& operation, const std::string& body, const std::stop_token& stop) try {
+Caller caller_of(const httplib::Request& request) {
+  return {request.get_header_value(kOperatorHeader), request.get_header_value(kHostHeader)};
+}
+
+Result<Json> run(const Operation& operation, const std::string& body, const Caller& caller,
+                 const std::stop_token& stop) try {
   constexpr int kDeepestNesting = 8;
   const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth <= kDeepestNesting; };
-  return operation.run(body.empty() ? Json::object() : Json::parse(body, shallow), stop);
+  return operation.run(body.empty() ? Json::object() : Json::parse(body, shallow), stop, caller);
 } catch (const Json::exception& error) {
   return fail(ErrorCode::kInvalid, "malformed arguments: {}", error.what());
 }
@@ -79,12 +87,13 @@ class CallerStream : public HttpStream {
   tideline::Stream& caller_;
 };
 
-bool run_with_progress(const Operation& operation, const std::string& body, httplib::DataSink& sink) {
+bool run_with_progress(const Operation& operation, const std::string& body, const Caller& caller,
+                       httplib::DataSink& sink) {
   const auto send = [&](const std::string& line) { return sink.write(line.data(), line.size()); };
   Result<Json> outcome;
   const std::stop_source finished;
   Task worker = start_task("admin-work", [&](const std::stop_token& stop) {
-    outcome = run(operation, body, stop);
+    outcome = run(operation, body, caller, stop);
     finished.request_stop();
   });
   for (Instant due = now() + kProgressInterval; !finished.stop_requested();) {
@@ -129,18 +138,21 @@ class Router : public httplib::Server {
     });
     Post(".*", [this](const httplib::Request& request, httplib::Response& response) {
       const Operation& operation = *operation_at(request.path);
-      if (!operation.progress) return answer(response, run(operation, request.body, {}));
-      response.set_chunked_content_provider(
-          kAnswerType, [&operation, body = request.body](std::size_t, httplib::DataSink& sink) {
-            return run_with_progress(operation, body, sink);
-          });
+      if (!operation.progress) return answer(response, run(operation, request.body, caller_of(request), {}));
+      response.set_chunked_content_provider(kAnswerType,
+                                            [&operation, body = request.body, caller = caller_of(request)](
+                                                std::size_t, httplib::DataSink& sink) {
+                                              return run_with_progress(operation, body, caller, sink);
+                                            });
     });
   }
 
-  void serve(HttpStream& http, Access access) {
+  void serve(HttpStream& http, Access access, const Caller& caller) {
     bool closed = false;
     process_request(http, true, closed, [&](httplib::Request& request) {
       request.set_header(kAccessHeader, std::to_string(std::to_underlying(access)));
+      request.set_header(kOperatorHeader, caller.name);
+      request.set_header(kHostHeader, caller.host);
     });
   }
 
@@ -233,23 +245,42 @@ class ThreadedServer : public Server {
     if (options_.tls && !skips_tls) TRY(stream.start_tls_server(*options_.tls, deadline));
     CallerStream http(stream, {kRequestLimit, deadline, kLongestRequestBytes});
     Head head = sift(TRY(http.read_head()));
-    const Access access = skips_tls ? Access::kNone : access_for(head.authorization);
+    if (skips_tls) head.authorization.clear();
+    Access access = access_for(head.authorization);
+    const Caller caller{access == Access::kNone ? operator_with(head.authorization) : "", connection.host};
+    if (!caller.name.empty()) access = Access::kAdmin;
     if (access != Access::kNone) {
       Stage stage = Stage::kStranger;
       if (!connection.stage.compare_exchange_strong(stage, Stage::kAdmitted)) return {};
       if (++admitted_ > kMaxConnections) return {};
     }
     http.put_back(std::move(head.text));
-    router_.serve(http, access);
+    router_.serve(http, access, caller);
     return {};
   } catch (const std::exception& error) {
     report_warning("admin.bad_request", "from {}: {}", connection.host, error.what());
     return {};
   }
 
+  // Empty for none.
+  [[nodiscard]] std::string operator_with(std::string_view authorization) const {
+    constexpr std::string_view kScheme = "Bearer ";
+    if (options_.operators_file.empty() || !authorization.starts_with(kScheme)) return {};
+    const Result<Operators> operators = read_operators(options_.operators_file);
+    if (!operators) report_warning("admin.bad_operators", "{}", operators.error().message);
+    const std::string digest = digest_of_token(authorization.substr(kScheme.size()));
+    for (const auto& [name, known] : operators.value_or(Operators())) {
+      if (same_secret(digest, known)) return name;
+    }
+    return {};
+  }
+
   Access access_for(const std::string& authorization) {
-    const auto is = [&](const std::string& token) {
-      return !token.empty() && same_secret(authorization, "Bearer " + token);
+    const auto is = [&](const std::string& tokens) {
+      return std::ranges::any_of(std::views::split(tokens, '\n'), [&](const auto token) {
+        return !token.empty() &&
+               same_secret(authorization, "Bearer " + std::string(token.begin(), token.end()));
+      });
     };
     const std::scoped_lock lock(mutex_);
     return is(options_.admin_token)     ? Access::kAdmin

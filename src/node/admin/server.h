@@ -8,6 +8,7 @@
 #include <string>
 
 #include "node/admin/protocol.h"
+#include "runtime/file.h"
 #include "runtime/net.h"
 
 namespace tideline::admin {
@@ -18,9 +19,14 @@ struct Progress {
   std::uint64_t total_bytes = 0;
 };
 
+struct Caller {
+  std::string name;  // Of the operator whose token it showed. Empty for the shard's own admin token.
+  std::string host;
+};
+
 struct Operation {
   // Malformed arguments may throw Json::exception. The stop comes when the caller hangs up.
-  std::function<Result<Json>(const Json& arguments, const std::stop_token& stop)> run;
+  std::function<Result<Json>(const Json& arguments, const std::stop_token& stop, const Caller& caller)> run;
   // For an operation that can take long: its answer streams what this gives.
   std::function<Progress()> progress;
 };
@@ -42,6 +48,7 @@ struct ServerOptions {
   std::shared_ptr<TlsContext> tls;
   std::string admin_token;
   std::string monitor_token;  // May be empty.
+  Path operators_file;        // May be empty. It is read for each request, so a revocation needs no reload.
 };
 
 // Destruction cuts every connection and waits for running operations, so end those first.
@@ -50,6 +57,7 @@ class Server {
   static Result<std::unique_ptr<Server>> start(ServerOptions options, Routes routes);
   virtual ~Server() = default;
   [[nodiscard]] virtual Address address() const = 0;
+  // Each may have two lines, which both count, so that a token can be replaced without an outage.
   virtual void set_tokens(std::string admin_token, std::string monitor_token) = 0;
 };
 

@@ -118,6 +118,7 @@ Result<> Instance::open_sql() {
   options.temporary_dir = config_.data_dir / data_folder::kTemporary;
   options.read_only = links_.read_only;
   options.sessions_may_write = &sessions_may_write_;
+  options.may_write_new_formats = links_.may_write_new_formats;
   options.commit_times = &commit_times_;
   options.slow_statement_time = config_.slow_statement_time;
   options.query_memory_bytes =

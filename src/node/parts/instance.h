@@ -27,7 +27,8 @@ struct InstanceLinks {
   std::shared_ptr<repo::Repository> repository;  // May be null.
   // Whether a damaged page will be mended once replay has ended.
   std::function<bool()> mends_after_replay = [] { return false; };
-  bool read_only = false;  // See Origin.
+  std::function<bool()> may_write_new_formats;  // See EngineOptions.
+  bool read_only = false;                       // See Origin.
 };
 
 // For the role thread. Once it serves, other threads may use its parts through a loan.

@@ -39,6 +39,7 @@ Service::Service(Storage& storage, Standing& standing, Links& links, Repairs& re
 
 InstanceLinks Service::links_for_instance() {
   InstanceLinks links{.slots = {.node = config_.name, .log_limit = config_.slot_log_limit}};
+  links.may_write_new_formats = [this] { return links_.records.known()->level >= FeatureLevel::kRelease7; };
   links.mends_after_replay = [this] {
     return standing_.view().activity == Standing::Activity::kLeading &&
            primary_mends_itself(*links_.records.known());

@@ -97,7 +97,8 @@ class CommitLister {
       const CommitPayload note = TRY(CommitPayload::decode(record->payload));
       if (note.time < query_.since.value_or(note.time) || note.time > query_.until.value_or(note.time))
         continue;
-      commits.push_back({record->start, record->end, note.time, note.transaction, Bytes(note.summary)});
+      commits.push_back(
+          {record->start, record->end, note.time, note.transaction, Bytes(note.summary), Bytes(note.author)});
     }
     return {};
   }

@@ -23,6 +23,7 @@ struct ArchivedCommit {
   WallTime time;
   std::uint64_t transaction = 0;
   Bytes summary;
+  Bytes author;
 };
 
 // In indexed streams no search takes longer as the archive grows. For one thread.

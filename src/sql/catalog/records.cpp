@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sql/catalog/index_doubt.h"
+#include "sql/catalog/roles.h"
 
 namespace tideline::sql {
 namespace {
@@ -75,6 +76,16 @@ void fields(auto& io, Is<PartitionBound> auto& x) {
   io.optional();
 }
 
+void fields(auto& io, Is<Policy> auto& x) {
+  io(x.oid, x.name, x.command, x.permissive, x.roles, x.filter, x.check, x.comment);
+  io.optional();
+}
+
+void fields(auto& io, Is<RowSecurity> auto& x) {
+  io(x.enabled, x.forced, x.policies);
+  io.optional();
+}
+
 void fields(auto& io, Is<Table> auto& x) {
   io(x.oid, x.name, x.owner, x.tree, x.grants, x.comment, x.columns, x.indexes, x.checks);
   // A foreign key's own record has no place for further fields.
@@ -93,7 +104,8 @@ void fields(auto& io, Is<Table> auto& x) {
   io.optional(x.foreign_keys, x.children, x.dropped_columns, usually(x.schema, kPublicSchemaOid),
               x.newest_child_key, x.memberships, usually(x.replica_identity, ReplicaIdentity::kDefault),
               x.identity_index, x.triggers, x.persistence, x.on_commit, x.partitioning, x.partition_key.parts,
-              x.partition_of, x.bound, origins, x.materialized, x.unpopulated);
+              x.partition_of, x.bound, origins, x.materialized, x.unpopulated, x.column_grants,
+              x.row_security);
   if constexpr (std::same_as<decltype(x), Table&>) {
     for (ForeignKey& key : x.foreign_keys) key.inherited_from = origins[key.oid];
     for (Oid column = 0; column < x.columns.size(); ++column)
@@ -111,10 +123,30 @@ void fields(auto& io, Is<Sequence> auto& x) {
   io.optional(usually(x.schema, kPublicSchemaOid));
 }
 
+void fields(auto& io, Is<GroupGrant> auto& x) {
+  io(x.group, x.grantor, x.admin, x.inherit, x.set);
+  io.optional();
+}
+
+void fields(auto& io, Is<DefaultGrants> auto& x) {
+  io(x.oid, x.schema, x.kind, x.grants);
+  io.optional();
+}
+
 void fields(auto& io, Is<StoredRole> auto& x) {
-  io(x.oid, x.name, x.verifier, x.can_login, x.superuser, x.reads_all, x.writes_all, x.can_create,
-     x.settings);
-  io.optional(x.can_create_schemas, x.replicates);
+  // So that 0.6.0 can read the record, the two memberships that it knows keep their flags.
+  std::vector<GroupGrant> others = x.groups;
+  bool reads_all = std::erase(others, GroupGrant{kReadAllDataRole}) > 0;
+  bool writes_all = std::erase(others, GroupGrant{kWriteAllDataRole}) > 0;
+  io(x.oid, x.name, x.verifier, x.can_login, x.superuser, reads_all, writes_all, x.can_create, x.settings);
+  io.optional(x.can_create_schemas, x.replicates, others, usually(x.inherits, true), x.creates_roles,
+              x.bypasses_policies, usually(x.connection_limit, -1), x.expires, x.valid_until,
+              x.default_grants);
+  if constexpr (std::same_as<decltype(x), StoredRole&>) {
+    x.groups = std::move(others);
+    if (reads_all) x.groups.push_back({kReadAllDataRole});
+    if (writes_all) x.groups.push_back({kWriteAllDataRole});
+  }
 }
 
 Bytes encode_record(const Table& table) { return encode_fields(table, RecordVersion::kPlain); }

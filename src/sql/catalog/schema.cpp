@@ -103,8 +103,8 @@ const StoredRole* Catalog::find_role(std::string_view name) const {
 }
 
 const StoredRole* Catalog::find_role(Oid oid) const {
-  const auto found = std::ranges::find_if(roles, [&](const auto& entry) { return entry.second.oid == oid; });
-  return found == roles.end() ? nullptr : &found->second;
+  const auto found = roles_by_oid.find(oid);
+  return found == roles_by_oid.end() ? nullptr : found->second;
 }
 
 std::optional<std::string> Catalog::name_of(Oid relation) const {

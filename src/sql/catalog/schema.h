@@ -1,6 +1,7 @@
 // What the catalog holds. A Catalog and all it points to is immutable, so sessions share it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -217,6 +218,11 @@ inline constexpr Privileges kExecute = 512;
 inline constexpr Privileges kTrigger = 1024;
 inline constexpr Privileges kTemporary = 2048;
 }  // namespace privilege
+using Grants = std::map<Oid, Privileges>;  // By grantee.
+
+// Whether a test of privileges is about a whole object, or else about a column by its number_of().
+inline constexpr std::uint16_t kWholeObject = UINT16_MAX;
+inline constexpr std::uint16_t kAnyColumn = UINT16_MAX - 1;
 
 // What all that has an owner has in common.
 struct Object {
@@ -225,8 +231,33 @@ struct Object {
   Oid schema = kPublicSchemaOid;  // An index is in its table's.
   Oid owner = 0;
   TreeId tree{};
-  std::map<Oid, Privileges> grants;
+  Grants grants;
   std::string comment;
+  std::map<std::uint16_t, Grants> column_grants;  // Of a table or a view, by number_of().
+};
+
+// A rule of row security: see policies.h.
+struct Policy {
+  enum class Command : char { kAll = '*', kSelect = 'r', kInsert = 'a', kUpdate = 'w', kDelete = 'd' };
+
+  Oid oid = 0;
+  std::string name;
+  Command command = Command::kAll;
+  bool permissive = true;
+  std::vector<Oid> roles;
+  Bytes filter;  // USING. Empty without one.
+  Bytes check;   // WITH CHECK. Likewise.
+  std::string comment;
+
+  bool operator==(const Policy&) const = default;
+};
+
+struct RowSecurity {
+  bool enabled = false;
+  bool forced = false;           // On the table's owner too.
+  std::vector<Policy> policies;  // By name.
+
+  bool operator==(const RowSecurity&) const = default;
 };
 
 // By the letters of pg_partitioned_table.
@@ -267,6 +298,7 @@ struct Table : Object {
   OnCommit on_commit = OnCommit::kPreserveRows;  // Of a temporary table.
   bool materialized = false;  // It holds the rows of the View with its oid. Only REFRESH writes them.
   bool unpopulated = false;
+  RowSecurity row_security;
 
   // See partitions.h.
   Partitioning partitioning = Partitioning::kNone;
@@ -306,18 +338,57 @@ struct Sequence : Object {
   bool for_identity = false;
 };
 
+// One row of pg_auth_members.
+struct GroupGrant {
+  Oid group = 0;
+  Oid grantor = 0;  // Zero for any superuser.
+  bool admin = false;
+  bool inherit = true;
+  bool set = true;
+
+  bool operator==(const GroupGrant&) const = default;
+};
+
+// What a role's new objects of one kind are granted.
+struct DefaultGrants {
+  // By the letters of pg_default_acl.
+  enum class Kind : char { kTable = 'r', kSequence = 'S', kRoutine = 'f', kSchema = 'n' };
+
+  Oid oid = 0;
+  Oid schema = 0;  // Zero for all. Those of one schema add to these.
+  Kind kind = Kind::kTable;
+  Grants grants;
+};
+
 struct StoredRole {
+  // Whether it has that role's privileges, by being it or through its groups. Being a superuser is apart.
+  [[nodiscard]] bool inherits_from(Oid role) const { return std::ranges::binary_search(inherited, role); }
+  [[nodiscard]] bool acts_for(Oid role) const { return superuser || inherits_from(role); }
+
   Oid oid = 0;
   std::string name;
   std::string verifier;
   bool can_login = false;
   bool superuser = false;
-  bool reads_all = false;   // A member of pg_read_all_data.
-  bool writes_all = false;  // A member of pg_write_all_data.
-  bool can_create = false;  // Has CREATE on the schema "public".
+  bool can_create = false;  // Was granted CREATE on the schema "public".
   std::map<std::string, std::string> settings;
-  bool can_create_schemas = false;  // Has CREATE on the database.
+  bool can_create_schemas = false;  // Was granted CREATE on the database.
   bool replicates = false;          // Has REPLICATION.
+  std::vector<GroupGrant> groups;
+  bool inherits = true;  // Only the default for groups that it joins.
+  bool creates_roles = false;
+  bool bypasses_policies = false;
+  std::int32_t connection_limit = -1;
+  bool expires = false;
+  std::int64_t valid_until = 0;  // Of its password, if it expires.
+  std::vector<DefaultGrants> default_grants;
+
+  // Derived, with what its groups give: see roles.h.
+  std::vector<Oid> inherited;  // Ascending.
+  bool reads_all = false;
+  bool writes_all = false;
+  bool may_create_in_public = false;
+  bool may_create_schemas = false;
 };
 
 enum class RelationKind : char { kTable = 'r', kIndex = 'i', kSequence = 'S', kView = 'v' };
@@ -347,6 +418,7 @@ struct Catalog {
   std::map<Oid, std::shared_ptr<const Sequence>> sequences;
   std::map<Oid, std::shared_ptr<const View>> views;
   std::map<std::string, StoredRole, std::less<>> roles;
+  std::map<Oid, const StoredRole*> roles_by_oid;
   // Of TEMPORARY on the database: the roles that were granted it, and kEveryRole if PUBLIC has lost it.
   std::set<Oid> temporary_exceptions;
   std::map<std::pair<Oid, std::string>, RelationName> names;  // By schema and name.

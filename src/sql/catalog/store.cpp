@@ -6,6 +6,7 @@
 #include "sql/catalog/index_doubt.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/publications.h"
+#include "sql/catalog/roles.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/stored_expressions.h"
 #include "sql/catalog/subscriptions.h"
@@ -204,6 +205,7 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
     }
   }
   map_partitions(*catalog);
+  derive_rights(*catalog);
   if (catalog->publishing) catalog->publishing->find_tables(*catalog);
   return catalog;
 }

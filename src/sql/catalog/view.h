@@ -15,7 +15,8 @@ struct MentionedColumn {
 };
 
 struct Mention {
-  enum class Kind : char { kRelation = 'r', kType = 't', kLiteral = 'l', kRoutine = 'f' };
+  // The last is only in a policy: a column of its own table, which a dump must show by its present name.
+  enum class Kind : char { kRelation = 'r', kType = 't', kLiteral = 'l', kRoutine = 'f', kColumn = 'c' };
 
   std::uint32_t at = 0;  // In the text.
   Kind kind = Kind::kRelation;
@@ -51,6 +52,8 @@ struct View : Object {
   std::vector<Oid> grouping_keys;
   std::vector<std::uint16_t> columns_in_c;  // Those with that collation, on a shard where it matters.
   bool materialized = false;  // Then it is only the query of the Table with its oid, and has that one's name.
+  bool security_barrier = false;  // Its reader's conditions must not see the rows that it leaves out.
+  bool security_invoker = false;  // Its tables are read with the current user's privileges.
 };
 
 void fields(auto& io, Is<MentionedColumn> auto& x) { io(x.number, x.name, x.used); }
@@ -59,7 +62,7 @@ void fields(auto& io, Is<ViewColumn> auto& x) { io(x.name, x.type.id, x.type.mod
 void fields(auto& io, Is<View> auto& x) {
   io(x.oid, x.name, x.schema, x.owner, x.grants, x.comment, x.rule_oid, x.columns, x.names_columns, x.text,
      x.mentions, x.grouping_keys);
-  io.optional(x.columns_in_c, x.materialized);
+  io.optional(x.columns_in_c, x.materialized, x.column_grants, x.security_barrier, x.security_invoker);
 }
 
 [[nodiscard]] const View* find_view(const Catalog& catalog, Oid oid);  // Null when absent or materialized.

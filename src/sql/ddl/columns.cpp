@@ -351,6 +351,7 @@ void TableEditor::drop_column(std::uint16_t column, bool cascade) {
   }
   std::vector<DroppedColumn>& all = table_.dropped_columns;
   all.insert(std::ranges::upper_bound(all, dropped.number, {}, &DroppedColumn::number), dropped);
+  table_.column_grants.erase(dropped.number);
   table_.columns.erase(table_.columns.begin() + column);
   sources_.erase(sources_.begin() + column);
   renumber_after(column);

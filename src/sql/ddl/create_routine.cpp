@@ -322,7 +322,7 @@ void save_new_routine(SchemaChange& change, Routine& routine, bool may_replace) 
     claim_signature(change, routine);
     routine.oid = change.new_oid();
     routine.owner = change.user().oid;
-    routine.grants[kEveryRole] = privilege::kExecute;
+    give_default_grants(change.catalog(), DefaultGrants::Kind::kRoutine, routine);
   }
   change.save(routine);
 }

@@ -1,6 +1,7 @@
 #include "sql/ddl/ddl.h"
 
 #include "sql/catalog/partitions.h"
+#include "sql/ddl/policies.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/triggers.h"
@@ -27,12 +28,27 @@ void create_extension(SchemaChange& change, const PgQuery__CreateExtensionStmt& 
   }
 }
 
+bool says_cascade(const Node& node) {
+  constexpr PgQuery__DropBehavior kCascade = PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
+  if (NODE_IS(node, DROP_STMT)) return node.drop_stmt->behavior == kCascade;
+  // One command's CASCADE must not drop the policy that should stop another's.
+  const auto may_cascade = [](const Node* command) {
+    return command->alter_table_cmd->subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn ||
+           command->alter_table_cmd->behavior == kCascade;
+  };
+  const auto cascades = [](const Node* command) { return command->alter_table_cmd->behavior == kCascade; };
+  return NODE_IS(node, ALTER_TABLE_STMT) &&
+         std::ranges::any_of(NODES(*node.alter_table_stmt, cmds), cascades) &&
+         std::ranges::all_of(NODES(*node.alter_table_stmt, cmds), may_cascade);
+}
+
 template <class Statement>
 std::string run(Runtime& runtime, std::string tag, void (*action)(SchemaChange&, const Statement&),
-                const Statement* statement) {
+                const Statement* statement, bool cascades = false) {
   runtime.prepare_to_write(tag);
   SchemaChange::run(runtime, [&](SchemaChange& change) {
     change.is_drop = tag.starts_with("DROP ");
+    change.cascades = cascades;
     action(change, *statement);
   });
   return tag;
@@ -80,18 +96,18 @@ std::string renamed_kind(const PgQuery__RenameStmt& statement) {
 
 std::string run_ddl(Runtime& runtime, const Node& node) {
   if (const std::optional<Definition> found = view_statement(runtime, node))
-    return run(runtime, found->tag, found->action, &node);
-  for (const auto find :
-       {schema_statement, routine_statement, type_statement, publication_statement, trigger_statement}) {
+    return run(runtime, found->tag, found->action, &node, says_cascade(node));
+  for (const auto find : {schema_statement, routine_statement, type_statement, publication_statement,
+                          trigger_statement, policy_statement}) {
     if (const std::optional<Definition> found = find(node))
-      return run(runtime, found->tag, found->action, &node);
+      return run(runtime, found->tag, found->action, &node, says_cascade(node));
   }
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_CREATE_STMT:
       return run(runtime, "CREATE TABLE", create_table, node.create_stmt);
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
       return run(runtime, "ALTER " + object_name(node.alter_table_stmt->objtype), alter_table,
-                 node.alter_table_stmt);
+                 node.alter_table_stmt, says_cascade(node));
     case PG_QUERY__NODE__NODE_RENAME_STMT:
       return run(runtime, "ALTER " + renamed_kind(*node.rename_stmt), rename_object, node.rename_stmt);
     case PG_QUERY__NODE__NODE_REINDEX_STMT:
@@ -99,7 +115,8 @@ std::string run_ddl(Runtime& runtime, const Node& node) {
     case PG_QUERY__NODE__NODE_INDEX_STMT:
       return run(runtime, "CREATE INDEX", create_index, node.index_stmt);
     case PG_QUERY__NODE__NODE_DROP_STMT:
-      return run(runtime, "DROP " + object_name(node.drop_stmt->remove_type), drop_relations, node.drop_stmt);
+      return run(runtime, "DROP " + object_name(node.drop_stmt->remove_type), drop_relations, node.drop_stmt,
+                 says_cascade(node));
     case PG_QUERY__NODE__NODE_COMMENT_STMT:
       return run(runtime, "COMMENT", set_comment, node.comment_stmt);
     case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
@@ -120,6 +137,9 @@ std::string run_ddl(Runtime& runtime, const Node& node) {
     case PG_QUERY__NODE__NODE_GRANT_STMT:
       return run(runtime, node.grant_stmt->is_grant != 0 ? "GRANT" : "REVOKE", grant_privileges,
                  node.grant_stmt);
+    case PG_QUERY__NODE__NODE_ALTER_DEFAULT_PRIVILEGES_STMT:
+      return run(runtime, "ALTER DEFAULT PRIVILEGES", alter_default_privileges,
+                 node.alter_default_privileges_stmt);
     case PG_QUERY__NODE__NODE_CREATE_EXTENSION_STMT:
       return run(runtime, "CREATE EXTENSION", create_extension, node.create_extension_stmt);
     default:
@@ -191,6 +211,7 @@ bool adopt_catalog(txn::Transaction& transaction, const Catalog& catalog, const 
   StoredRole role = known != nullptr ? *known : StoredRole{.oid = writer.new_oid(), .name = superuser};
   role.verifier = verifier;
   role.can_login = role.superuser = true;
+  role.expires = false;
   writer.put(role);
   writer.put_shard_id(shard_id);
   if (catalog.roles.empty()) writer.put_casing(Casing::kUnicode15);

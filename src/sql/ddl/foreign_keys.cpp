@@ -30,7 +30,8 @@ std::vector<std::uint16_t> key_columns(const Table& table, const std::vector<std
   return columns;
 }
 
-void refer_to(ForeignKey& key, const Table& parent, const std::vector<std::string>& names) {
+void refer_to(SchemaChange& change, Oid child, ForeignKey& key, const Table& parent,
+              const std::vector<std::string>& names) {
   std::vector<std::uint16_t> columns = key_columns(parent, names);
   if (names.empty() && parent.primary_key() == nullptr)
     throw SqlError(sqlstate::kUndefinedObject, "there is no primary key for referenced table \"{}\"",
@@ -54,6 +55,8 @@ void refer_to(ForeignKey& key, const Table& parent, const std::vector<std::strin
   key.parent = parent.oid;
   key.parent_index = index->oid;
   for (const std::uint16_t column : columns) {
+    if (parent.oid != child)
+      change.runtime.require(change.catalog(), parent, privilege::kReferences, parent.number_of(column));
     key.parent_parts.push_back(static_cast<std::uint16_t>(
         std::ranges::find(index->parts, column, &KeyPart::column) - index->parts.begin()));
   }
@@ -251,7 +254,7 @@ void TableEditor::add_foreign_key(const WrittenKey& written) {
     if (std::ranges::count(key.cleared_on_delete, column) == 0) key.cleared_on_delete.push_back(column);
   }
   refuse_writing_generated_columns(key, table_);
-  refer_to(key, parent, strings_of(NODES(constraint, pk_attrs)));
+  refer_to(change_, table_.oid, key, parent, strings_of(NODES(constraint, pk_attrs)));
   check_types(key, table_, parent, [](const Table&, const Column&) { return true; });
   // A new column that holds only NULL needs no look at the rows.
   const auto is_empty = [&](std::uint16_t column) {
@@ -269,7 +272,7 @@ const Table& TableEditor::lock_parent(const PgQuery__RangeVar& name) {
   for (Oid locked = 0;;) {
     const Table& parent = find_table(change_.runtime, change_.catalog(), name);
     if (parent.oid == table_.oid) return table_;
-    change_.runtime.require(change_.catalog(), parent, privilege::kReferences);
+    change_.runtime.require(change_.catalog(), parent, privilege::kReferences, kAnyColumn);
     if (std::exchange(locked, parent.oid) == parent.oid) return parent;
     change_.lock(locked, txn::LockMode::kBlockWrites);
   }

@@ -51,7 +51,7 @@ class TrialLoad {
     (void)bind_select({.execution = execution,
                        .parameters = no_parameters_,
                        .is_top = false,
-                       .owner = runtime_.role_oid,
+                       .owner = runtime_.role_oid(),
                        .defines_view = true,
                        .view_recorder = &recorder},
                       *query.select_stmt, nullptr);

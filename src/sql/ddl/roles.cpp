@@ -1,15 +1,20 @@
-// Roles. Only a superuser manages them, but anyone may change his own password and settings.
+// Roles. One with CREATEROLE manages those on which it has the ADMIN option, and anyone may change his own
+// password and settings.
 #include <algorithm>
 #include <set>
 
 #include "base/scram.h"
+#include "sql/catalog/audit_trail.h"
 #include "sql/catalog/lock_numbers.h"
 #include "sql/catalog/publications.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/subscriptions.h"
 #include "sql/catalog/view.h"
 #include "sql/ddl/ddl.h"
+#include "sql/ddl/groups.h"
 #include "sql/ddl/schema_change.h"
+#include "sql/exec/execution.h"
+#include "sql/types/io.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -20,9 +25,23 @@ constexpr SqlState kObjectInUse = "55006";
 // Normalising one takes quadratic time, and cannot be interrupted.
 constexpr std::size_t kMaxPasswordBytes = 1024;
 
-void require_superuser(SchemaChange& change, std::string_view action) {
-  if (!change.user().superuser)
-    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied to {} role", action);
+SqlError denied_to(std::string_view action, std::string detail) {
+  return SqlError(sqlstate::kInsufficientPrivilege, "permission denied to {} role", action)
+      .with_detail(std::move(detail));
+}
+
+void require_createrole(SchemaChange& change, std::string_view action) {
+  if (!change.user().superuser && !change.user().creates_roles)
+    throw denied_to(action, "That needs the CREATEROLE attribute.");
+}
+
+void require_manager(SchemaChange& change, const StoredRole& role, std::string_view action) {
+  const StoredRole& user = change.user();
+  require_createrole(change, action);
+  if (user.superuser) return;
+  if (role.superuser) throw denied_to(action, "Only a superuser may, since it is a superuser.");
+  if (find_administrator(change.catalog(), user.oid, role.oid) == 0)
+    throw denied_to(action, "That needs the ADMIN option on it.");
 }
 
 std::string verifier_of(const PgQuery__DefElem& option) {
@@ -38,44 +57,68 @@ std::string verifier_of(const PgQuery__DefElem& option) {
   return ScramVerifier::from_password(password).to_string();
 }
 
-void set_membership(StoredRole& role, std::string_view group, bool member) {
-  if (group == "pg_read_all_data") {
-    role.reads_all = member;
-  } else if (group == "pg_write_all_data") {
-    role.writes_all = member;
-  } else {
-    throw unsupported("membership of a role other than pg_read_all_data and pg_write_all_data");
-  }
-}
-
-// Whether the option only states what holds for every role.
-bool is_default(const PgQuery__DefElem& option) {
+// Nobody gives or takes a power that he lacks himself.
+void require_same_power(const StoredRole& user, const PgQuery__DefElem& option, bool is_new) {
   const std::string_view name = option.defname;
-  if (name == "connectionlimit") return option_integer(option) == -1;
-  if (name == "inherit") return option_flag(option);
-  return (name == "createdb" || name == "createrole" || name == "bypassrls") && !option_flag(option);
+  const bool lacks = name == "superuser" || name == "createdb" ||
+                     (name == "isreplication" && !user.replicates) ||
+                     (name == "bypassrls" && !user.bypasses_policies);
+  if (lacks && !user.superuser && (!is_new || option_flag(option)))
+    throw denied_to(is_new ? "create" : "alter", "Only a role that has this attribute may give or take it.");
 }
 
-void apply_options(StoredRole& role, NodeList options) {
+bool is_about_members(std::string_view option) {
+  return option == "addroleto" || option == "rolemembers" || option == "adminmembers";
+}
+
+void apply_options(SchemaChange& change, StoredRole& role, NodeList options) {
+  const std::map<std::string_view, bool StoredRole::*> flags{
+      {"canlogin", &StoredRole::can_login},       {"superuser", &StoredRole::superuser},
+      {"isreplication", &StoredRole::replicates}, {"inherit", &StoredRole::inherits},
+      {"createrole", &StoredRole::creates_roles}, {"bypassrls", &StoredRole::bypasses_policies}};
+  const bool is_new = role.oid == 0;
   std::set<std::string_view> given;
   for (const Node* node : options) {
     const PgQuery__DefElem& option = *node->def_elem;
     const std::string_view name = option.defname;
     if (!given.insert(name).second)
       throw SqlError(sqlstate::kSyntaxError, "conflicting or redundant options").at(option.location);
+    require_same_power(change.user(), option, is_new);
     if (name == "password") {
       role.verifier = verifier_of(option);
-    } else if (name == "canlogin") {
-      role.can_login = option_flag(option);
-    } else if (name == "superuser") {
-      role.superuser = option_flag(option);
-    } else if (name == "isreplication") {
-      role.replicates = option_flag(option);
-    } else if (name == "addroleto") {
-      for (const Node* group : NODES(*option.arg->list, items))
-        set_membership(role, group->role_spec->rolename, true);
-    } else if (!is_default(option)) {
+    } else if (flags.contains(name)) {
+      role.*flags.at(name) = option_flag(option);
+    } else if (name == "connectionlimit") {
+      role.connection_limit = static_cast<std::int32_t>(option_integer(option));
+      if (role.connection_limit < -1)
+        throw SqlError(sqlstate::kInvalidParameterValue, "invalid connection limit: {}",
+                       role.connection_limit);
+    } else if (name == "validUntil") {
+      Arena arena;
+      role.valid_until =
+          parse_text(TypeId::kTimestampTz, option_text(option), change.runtime, arena).as_integer();
+      role.expires = true;
+    } else if (!(is_new && is_about_members(name)) && (name != "createdb" || option_flag(option))) {
       throw unsupported(fmt::format("role option {}", name), option.location);
+    }
+  }
+}
+
+// IN ROLE, ROLE and ADMIN.
+void add_first_members(SchemaChange& change, Oid role, NodeList options) {
+  for (const Node* node : options) {
+    const std::string_view name = node->def_elem->defname;
+    if (!is_about_members(name)) continue;
+    for (const Node* item : NODES(*node->def_elem->arg->list, items)) {
+      const PgQuery__RoleSpec& other = *item->role_spec;
+      if (name != "addroleto") {
+        add_member(change, role, find_role(change, other).oid,
+                   {.admin = name == "adminmembers" ? std::optional(true) : std::nullopt});
+      } else {
+        add_member(change,
+                   *other.rolename != 0 ? find_group(change, other.rolename) : find_role(change, other).oid,
+                   role);
+      }
     }
   }
 }
@@ -87,11 +130,27 @@ void require_remaining_superuser(SchemaChange& change) {
     throw SqlError(sqlstate::kInsufficientPrivilege, "one superuser that can log in must remain");
 }
 
-void require_unused(const Object& object, const StoredRole& role) {
-  if (object.owner != role.oid && !object.grants.contains(role.oid)) return;
-  throw SqlError(sqlstate::kDependentObjectsExist,
-                 "role \"{}\" cannot be dropped because some objects depend on it", role.name)
-      .with_detail(fmt::format("It owns or has privileges on {}.", object.name));
+SqlError role_in_use(const StoredRole& role, std::string detail) {
+  return SqlError(sqlstate::kDependentObjectsExist,
+                  "role \"{}\" cannot be dropped because some objects depend on it", role.name)
+      .with_detail(std::move(detail));
+}
+
+void require_unused(const std::derived_from<Object> auto& object, const StoredRole& role) {
+  if (roles_named_by(object).contains(role.oid))
+    throw role_in_use(role, fmt::format("It owns {}, or has privileges or a policy there.", object.name));
+}
+
+void require_unnamed_by_roles(const Catalog& catalog, const StoredRole& role) {
+  for (const auto& [name, other] : catalog.roles) {
+    if (other.oid != role.oid && std::ranges::count(other.groups, role.oid, &GroupGrant::grantor) > 0)
+      throw role_in_use(role, fmt::format("It has granted a role to {}.", name));
+    for (const DefaultGrants& defaults : other.default_grants) {
+      if ((other.oid == role.oid || defaults.grants.contains(role.oid)) &&
+          (defaults.schema == 0 || !schema_name(catalog, defaults.schema).empty()))
+        throw role_in_use(role, fmt::format("The default privileges of {} name it.", name));
+    }
+  }
 }
 
 template <class Pointer>
@@ -110,6 +169,8 @@ const StoredRole& find_role(SchemaChange& change, const PgQuery__RoleSpec& role)
     return change.user();
   }
   const StoredRole* found = change.catalog().find_role(name);
+  if (found == nullptr && find_any_role(change.catalog(), name) != nullptr)
+    throw unsupported(fmt::format("using {} other than by making a role its member", name));
   if (found == nullptr) throw SqlError(sqlstate::kUndefinedObject, "role \"{}\" does not exist", name);
   return *found;
 }
@@ -124,14 +185,25 @@ StoredRole lock_role(SchemaChange& change, const PgQuery__RoleSpec& role) {
 
 Oid new_owner(SchemaChange& change, const PgQuery__RoleSpec& role) {
   const StoredRole& owner = find_role(change, role);
-  if (!change.user().superuser && owner.oid != change.user().oid) {
+  if (!may_become(change.catalog(), change.user(), owner.oid)) {
     throw SqlError(sqlstate::kInsufficientPrivilege, "must be able to SET ROLE \"{}\"", owner.name);
   }
   return owner.oid;
 }
 
+void change_owner(SchemaChange& change, Object& object, const PgQuery__RoleSpec& role) {
+  if (find_role(change, role).oid == object.owner) return;
+  give_to(object, new_owner(change, role));
+  if (change.user().superuser) return;
+  const ActingRole as_owner(change.runtime, object.owner);
+  if (!change.runtime.may_in_schema(change.catalog(), object.schema, privilege::kCreate)) {
+    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for schema {}",
+                   schema_name(change.catalog(), object.schema));
+  }
+}
+
 void create_role(SchemaChange& change, const PgQuery__CreateRoleStmt& statement) {
-  require_superuser(change, "create");
+  require_createrole(change, "create");
   change.lock_roles();
   StoredRole role{.name = statement.role,
                   .can_login = statement.stmt_type == PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER};
@@ -139,9 +211,16 @@ void create_role(SchemaChange& change, const PgQuery__CreateRoleStmt& statement)
   if (change.catalog().find_role(role.name) != nullptr) {
     throw SqlError(sqlstate::kDuplicateObject, "role \"{}\" already exists", role.name);
   }
-  apply_options(role, NODES(statement, options));
+  apply_options(change, role, NODES(statement, options));
   role.oid = change.new_oid();
   change.save(role);
+  if (!change.user().superuser) {
+    change.acquire(kDefinitionLock | change.user().oid, txn::LockMode::kExclusive);
+    StoredRole creator = change.user();
+    creator.groups.push_back({.group = role.oid, .admin = true, .inherit = false, .set = false});
+    change.save(creator);
+  }
+  add_first_members(change, role.oid, NODES(statement, options));
 }
 
 void alter_role(SchemaChange& change, const PgQuery__AlterRoleStmt& statement) {
@@ -149,10 +228,12 @@ void alter_role(SchemaChange& change, const PgQuery__AlterRoleStmt& statement) {
   const bool only_password = std::ranges::all_of(NODES(statement, options), [](const Node* node) {
     return std::string_view(node->def_elem->defname) == "password";
   });
-  if (!own || !only_password) require_superuser(change, "alter");
+  if (!own || !only_password) require_manager(change, find_role(change, *statement.role), "alter");
   if (!only_password) change.lock_roles();
   StoredRole role = lock_role(change, *statement.role);
-  apply_options(role, NODES(statement, options));
+  // It may have become a superuser during the wait.
+  if (role.oid != change.user().oid || !only_password) require_manager(change, role, "alter");
+  apply_options(change, role, NODES(statement, options));
   if (own && change.user().superuser && !(role.superuser && role.can_login)) {
     throw SqlError(sqlstate::kInsufficientPrivilege, "a superuser cannot give up SUPERUSER or LOGIN")
         .with_hint("Have another superuser do it, so that one always remains.");
@@ -164,8 +245,12 @@ void alter_role(SchemaChange& change, const PgQuery__AlterRoleStmt& statement) {
 void alter_role_setting(SchemaChange& change, const PgQuery__AlterRoleSetStmt& statement) {
   if (statement.role == nullptr || *statement.database != '\0')
     throw unsupported("ALTER ROLE ALL or IN DATABASE");
-  if (find_role(change, *statement.role).oid != change.user().oid) require_superuser(change, "alter");
+  const auto require_right = [&](const StoredRole& altered) {
+    if (altered.oid != change.user().oid) require_manager(change, altered, "alter");
+  };
+  require_right(find_role(change, *statement.role));
   StoredRole role = lock_role(change, *statement.role);
+  require_right(role);
   const PgQuery__VariableSetStmt& set = *statement.setstmt;
   if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI)
     throw unsupported("ALTER ROLE ... SET TRANSACTION");
@@ -180,7 +265,7 @@ void alter_role_setting(SchemaChange& change, const PgQuery__AlterRoleSetStmt& s
 }
 
 void drop_roles(SchemaChange& change, const PgQuery__DropRoleStmt& statement) {
-  require_superuser(change, "drop");
+  require_createrole(change, "drop");
   change.lock_roles();
   for (const Node* node : NODES(statement, roles)) {
     if (statement.missing_ok != 0 && change.catalog().find_role(node->role_spec->rolename) == nullptr) {
@@ -189,7 +274,10 @@ void drop_roles(SchemaChange& change, const PgQuery__DropRoleStmt& statement) {
       continue;
     }
     const StoredRole role = lock_role(change, *node->role_spec);
-    if (role.oid == change.user().oid) throw SqlError(kObjectInUse, "current user cannot be dropped");
+    if (role.oid == change.user().oid || role.oid == change.runtime.login_oid ||
+        role.oid == change.runtime.settings.effects().role)
+      throw SqlError(kObjectInUse, "current user cannot be dropped");
+    require_manager(change, role, "drop");
     // Whoever gives it an object or a privilege holds this weakly.
     change.acquire(role.oid, txn::LockMode::kExclusive);
     require_unused(change.catalog().tables, role);
@@ -201,20 +289,11 @@ void drop_roles(SchemaChange& change, const PgQuery__DropRoleStmt& statement) {
     require_unused(change.catalog().subscriptions, role);
     for (const auto& [oid, publication] : publications_of(change.catalog()))
       require_unused(publication, role);
+    remove_all_members(change, role.oid);
+    require_unnamed_by_roles(change.catalog(), role);
     change.erase(role);
+    if (change.runtime.services.may_write_new_formats()) keep_name_of(change.runtime.transaction, role);
     require_remaining_superuser(change);
-  }
-}
-
-void grant_roles(SchemaChange& change, const PgQuery__GrantRoleStmt& statement) {
-  refuse_other_fields(statement.base, {"granted_roles", "grantee_roles", "is_grant", "behavior"});
-  require_superuser(change, "grant or revoke");
-  for (const Node* grantee : NODES(statement, grantee_roles)) {
-    StoredRole role = lock_role(change, *grantee->role_spec);
-    for (const Node* group : NODES(statement, granted_roles)) {
-      set_membership(role, group->access_priv->priv_name, statement.is_grant != 0);
-    }
-    change.save(role);
   }
 }
 

@@ -258,7 +258,7 @@ void comment(SchemaChange& change, const Node& node) {
 
 void set_owner(SchemaChange& change, const Node& node) {
   Routine routine = lock_routine(change, *node.alter_owner_stmt->object->object_with_args, subject_of(node));
-  give_to(routine, new_owner(change, *node.alter_owner_stmt->newowner));
+  change_owner(change, routine, *node.alter_owner_stmt->newowner);
   change.save(routine);
 }
 

@@ -5,6 +5,7 @@
 
 #include <ranges>
 #include "runtime/task.h"
+#include "sql/catalog/audit_trail.h"
 #include "sql/catalog/given_numbers.h"
 #include "sql/catalog/index_doubt.h"
 #include "sql/catalog/leaps.h"
@@ -15,6 +16,7 @@
 #include "sql/ddl/index_needs.h"
 #include "sql/ddl/later_overloads.h"
 #include "sql/ddl/old_snapshots.h"
+#include "sql/ddl/policies.h"
 #include "sql/exec/shared_session.h"
 #include "sql/exec/temporary_ration.h"
 #include "sql/plan/planner.h"
@@ -87,6 +89,7 @@ void SchemaChange::run(Runtime& runtime, const std::function<void(SchemaChange&)
       const StoredRole first_user = change.user();
       const CatalogPtr before = runtime.latest_catalog();
       action(change);
+      settle_policies(change, *before, std::set(change.changed_));
       // A definition that cannot be loaded must fail now, and not for every later session.
       const std::uint64_t last_version = change.catalog().version;
       if (runtime.mode.repeatable() && last_version != seen_version) change.require_whole_snapshot();
@@ -96,6 +99,7 @@ void SchemaChange::run(Runtime& runtime, const std::function<void(SchemaChange&)
       if (!same_defaults && runtime.mode.repeatable()) throw definition_conflict();
       stands = same_defaults && (last_version == first_version || change.keeps_rights_of(first_user));
       if (!stands || !runtime.transaction.changed_catalog()) return;
+      change.add_to_audit_trail();
       log_new_sequence_names(runtime.services.database, *before, change.catalog());
       guard_lengthened_leaps(runtime.services.database, runtime.transaction, *before, change.catalog());
     });
@@ -103,12 +107,43 @@ void SchemaChange::run(Runtime& runtime, const std::function<void(SchemaChange&)
   }
 }
 
+void SchemaChange::require_raised_level() const {
+  if (runtime.services.may_write_new_formats()) return;
+  throw unsupported("this kind of right, while the shard may have a node of release 0.6.0,")
+      .with_hint("Upgrade every node. `tideline status` shows the feature level.");
+}
+
+void SchemaChange::note_change(const Object& object) {
+  const Oid temporary = runtime.temporary_schema;
+  if (temporary == 0 || (object.schema != temporary && object.oid != temporary)) audited_.insert(object.name);
+}
+
+// Every statement that changes the catalog ends here, so none can pass the trail by (S26).
+void SchemaChange::add_to_audit_trail() {
+  // An entry must fit one request to a node's admin port.
+  constexpr std::size_t kMostTextBytes = 24 * kKiB;
+  constexpr std::size_t kMostObjects = 200;
+  std::string_view& text = runtime.frame().unaudited_text;
+  if (audited_.empty() || text.empty() || !runtime.services.may_write_new_formats()) return;
+  AuditEntry entry{.time = wall_now(),
+                   .author = runtime.setting("session_authorization").value_or(""),
+                   .role = runtime.user_oid() != runtime.login_oid ? user().name : "",
+                   .client = runtime.client_address,
+                   .text = without_secrets(std::exchange(text, {}))};
+  if (entry.text.size() > kMostTextBytes)
+    entry.text = std::string(clip_to_bytes(entry.text, kMostTextBytes)) + "...";
+  std::ranges::copy(audited_ | std::views::take(kMostObjects), std::back_inserter(entry.objects));
+  add_to_trail(runtime.transaction, entry);
+}
+
 bool SchemaChange::keeps_rights_of(const StoredRole& before) {
   const StoredRole& now = user();
   const auto may_still_create = [&](Oid schema) {
     return runtime.may_in_schema(catalog(), schema, privilege::kCreate);
   };
-  return now.superuser || (!before.superuser && (now.can_create_schemas || !before.can_create_schemas) &&
+  return now.superuser || (!before.superuser && (now.may_create_schemas || !before.may_create_schemas) &&
+                           (now.creates_roles || !before.creates_roles) &&
+                           std::ranges::includes(now.inherited, before.inherited) &&
                            std::ranges::all_of(created_in_, may_still_create));
 }
 
@@ -186,8 +221,11 @@ void require_kind(const Table& table, bool materialized) {
 }
 
 void give_to(Object& object, Oid owner) {
-  if (auto own = object.grants.extract(std::exchange(object.owner, owner)))
-    object.grants[owner] |= own.mapped();
+  const auto pass_on = [former = std::exchange(object.owner, owner), owner](Grants& grants) {
+    if (auto own = grants.extract(former)) grants[owner] |= own.mapped();
+  };
+  pass_on(object.grants);
+  for (auto& [column, grants] : object.column_grants) pass_on(grants);
 }
 
 std::uint16_t require_column(const Table& table, const std::string& name) {
@@ -207,9 +245,9 @@ const Catalog& SchemaChange::catalog() {
 }
 
 void SchemaChange::require_owner(const Object& object, std::string_view kind) {
-  if (user().superuser || user().oid == object.owner) return;
+  if (user().acts_for(object.owner)) return;
   const auto& schemas = catalog().schemas;
-  if (is_drop && schemas.contains(object.schema) && schemas.at(object.schema)->owner == user().oid) return;
+  if (is_drop && schemas.contains(object.schema) && user().acts_for(schemas.at(object.schema)->owner)) return;
   throw SqlError(sqlstate::kInsufficientPrivilege, "must be owner of {} {}", kind, object.name);
 }
 
@@ -281,10 +319,9 @@ void SchemaChange::rely_on(Oid schema_or_type) {
   if (type != nullptr) rely_on(type->base_domain);
 }
 
-void SchemaChange::rely_on_others(const Object& object, std::set<Oid> relations) {
-  std::set<Oid> needed = std::move(relations);
-  needed.insert(object.owner);
-  for (const auto& [grantee, held] : object.grants) needed.insert(grantee);
+void SchemaChange::rely_on_others(const Object& object, std::set<Oid> roles, const std::set<Oid>& relations) {
+  std::set<Oid> needed = std::move(roles);
+  needed.insert(relations.begin(), relations.end());
   for (const Oid oid : needed) {
     if (oid < kFirstUserOid || !relied_on_.insert(oid).second) continue;
     acquire(oid, txn::LockMode::kRead);

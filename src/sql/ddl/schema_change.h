@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "sql/catalog/roles.h"
 #include "sql/exec/runtime.h"
 #include "sql/parser/nodes.h"
 
@@ -119,15 +120,19 @@ class SchemaChange {
   // edits an outdated record. The caller ends with Runtime::show_catalog_edits().
   template <class T>
   void save_unshown(const T& object) {
+    if constexpr (requires { has_rights_of_0_7(object); }) {
+      if (has_rights_of_0_7(object)) require_raised_level();
+    }
+    note_change(object);
     if constexpr (std::derived_from<T, Object>) {
       rely_on_schema(object);
       changed_.insert(object.oid);
       unshown_.insert(object.oid);
     }
     if constexpr (std::same_as<T, Table>) {
-      rely_on_others(object, relations_used_by(object));
+      rely_on_others(object, roles_named_by(object), relations_used_by(object));
     } else if constexpr (std::derived_from<T, Object>) {
-      rely_on_others(object, {});
+      rely_on_others(object, roles_named_by(object), {});
     }
     if constexpr (requires { types_used_by(object); }) {
       for (const Oid type : types_used_by(object)) rely_on(type);
@@ -138,10 +143,12 @@ class SchemaChange {
     runtime.catalog_changed_unshown();
   }
   void grant_temporary(Oid grantee, bool granted) {
+    audited_.insert("the database");
     writer_.grant_temporary(grantee, granted);
     runtime.catalog_changed();
   }
   void erase(const auto& object) {
+    note_change(object);
     changed_.insert(object.oid);
     writer_.erase(object);
     runtime.catalog_changed();
@@ -150,13 +157,18 @@ class SchemaChange {
   [[nodiscard]] SqlError missing_relation(const QualifiedName& name);
 
   Runtime& runtime;
-  bool is_drop = false;  // Then the owner of a schema counts as the owner of what it holds.
+  bool is_drop = false;   // Then the owner of a schema counts as the owner of what it holds.
+  bool cascades = false;  // Then the policies that need what it drops go too.
   // By referenced table: the partitions that it has yet to hear of, each with its newest key to it, or 0.
   std::map<Oid, std::vector<std::pair<Oid, Oid>>> untold_children;
 
  private:
-  // As rely_on(), for its owner, its grantees and these relations.
-  void rely_on_others(const Object& object, std::set<Oid> relations);
+  // As rely_on(), for these roles and relations.
+  void rely_on_others(const Object& object, std::set<Oid> roles, const std::set<Oid>& relations);
+  void require_raised_level() const;
+  void note_change(const Object& object);
+  void note_change(const StoredRole& role) { audited_.insert("role " + role.name); }
+  void add_to_audit_trail();
   // Those on a relation are tested under its lock, and so cannot be lost.
   bool keeps_rights_of(const StoredRole& before);
   bool relies_on_same_defaults(const Catalog& seen);
@@ -177,6 +189,7 @@ class SchemaChange {
   std::vector<std::pair<CatalogPtr, MemoryCharge>> seen_;
   std::set<std::pair<Oid, std::string>> claimed_;
   std::set<Oid> relied_on_;
+  std::set<std::string> audited_;  // The names of what it has changed, but for temporary objects.
 };
 
 [[nodiscard]] SqlError definition_conflict();  // 40001
@@ -239,8 +252,11 @@ void alter_role_setting(SchemaChange& change, const PgQuery__AlterRoleSetStmt& s
 void drop_roles(SchemaChange& change, const PgQuery__DropRoleStmt& statement);
 void grant_roles(SchemaChange& change, const PgQuery__GrantRoleStmt& statement);
 void grant_privileges(SchemaChange& change, const PgQuery__GrantStmt& statement);
+void alter_default_privileges(SchemaChange& change, const PgQuery__AlterDefaultPrivilegesStmt& statement);
 // One whom the user may make an owner.
 Oid new_owner(SchemaChange& change, const PgQuery__RoleSpec& role);
+// ALTER ... OWNER TO, for what lies in a schema. The caller saves it.
+void change_owner(SchemaChange& change, Object& object, const PgQuery__RoleSpec& role);
 const StoredRole& find_role(SchemaChange& change, const PgQuery__RoleSpec& role);
 StoredRole lock_role(SchemaChange& change, const PgQuery__RoleSpec& role);  // A copy to edit.
 

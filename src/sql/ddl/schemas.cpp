@@ -26,6 +26,7 @@ void create(SchemaChange& change, const Node& node) {
   if (statement.n_schema_elts > 0) throw unsupported("CREATE SCHEMA with statements inside");
   Schema schema;
   schema.owner = statement.authrole != nullptr ? new_owner(change, *statement.authrole) : change.user().oid;
+  give_default_grants(change.catalog(), DefaultGrants::Kind::kSchema, schema);
   schema.name =
       *statement.schemaname != '\0' ? statement.schemaname : change.catalog().find_role(schema.owner)->name;
   if (statement.if_not_exists != 0 && find_schema(change.catalog(), schema.name))
@@ -110,7 +111,9 @@ void rename(SchemaChange& change, const Node& node) {
 
 void set_owner(SchemaChange& change, const Node& node) {
   Schema schema = lock_schema(change, node.alter_owner_stmt->object->string->sval, txn::LockMode::kRead);
-  give_to(schema, new_owner(change, *node.alter_owner_stmt->newowner));
+  const Oid owner = new_owner(change, *node.alter_owner_stmt->newowner);
+  if (owner != schema.owner) require_create_on_database(change);
+  give_to(schema, owner);
   change.save(schema);
 }
 
@@ -158,7 +161,7 @@ void move_relation(SchemaChange& change, const Node& node) {
 void drop_schemas(SchemaChange& change, const Node& statement) { drop(change, statement); }
 
 void require_create_on_database(SchemaChange& change) {
-  if (!change.user().superuser && !change.user().can_create_schemas) {
+  if (!change.user().superuser && !change.user().may_create_schemas) {
     throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for database {}",
                    change.runtime.database_name);
   }

@@ -111,6 +111,7 @@ void set_owning_column(SchemaChange& change, Sequence& sequence, const SequenceO
 }
 
 void create(SchemaChange& change, Sequence& sequence, const SequenceOptions& options) {
+  give_default_grants(change.catalog(), DefaultGrants::Kind::kSequence, sequence);
   options.set_rules(sequence, true);
   set_owning_column(change, sequence, options);
   sequence.oid = change.claim(sequence.schema, sequence.name);

@@ -3,6 +3,7 @@
 
 #include "sql/catalog/partitions.h"
 #include "sql/ddl/partitions.h"
+#include "sql/ddl/policies.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/triggers.h"
@@ -72,6 +73,7 @@ txn::LockMode lock_for(const Node* node) {
 }
 
 bool reaches_partitions(const Node* command) {
+  if (switches_row_security(*command->alter_table_cmd)) return false;
   switch (command->alter_table_cmd->subtype) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ReplicaIdentity:
@@ -99,6 +101,7 @@ void require_fit_for_view(const Node* command) {
 void apply(SchemaChange& change, TableEditor& editor, const PgQuery__AlterTableCmd& command) {
   Table& table = editor.table();
   if (switches_triggers(command)) return switch_triggers(table, command);
+  if (switches_row_security(command)) return switch_row_security(table, command);
   switch (command.subtype) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
       return drop_column(change, editor, command);
@@ -138,7 +141,7 @@ void apply(SchemaChange& change, TableEditor& editor, const PgQuery__AlterTableC
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ReplicaIdentity:
       return set_replica_identity(change, table, *command.def->replica_identity_stmt);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner:
-      give_to(table, new_owner(change, *command.newowner));
+      change_owner(change, table, *command.newowner);
       for (Sequence& sequence : change.lock_owned_sequences(table.oid)) {
         give_to(sequence, table.owner);
         change.save(sequence);
@@ -232,10 +235,10 @@ void change_sequence_owner(SchemaChange& change, Sequence sequence, NodeList com
   for (const Node* node : commands) {
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
     if (command.subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) throw unsupported_change(command);
-    const Oid owner = new_owner(change, *command.newowner);
-    if (sequence.owner != owner && sequence.owning_table != 0)
+    const Oid former = sequence.owner;
+    change_owner(change, sequence, *command.newowner);
+    if (sequence.owner != former && sequence.owning_table != 0)
       throw unsupported("changing the owner of a sequence apart from its table");
-    give_to(sequence, owner);
   }
   change.save(sequence);
 }
@@ -252,6 +255,7 @@ std::optional<Table> new_table(SchemaChange& change, const PgQuery__RangeVar& wr
   table.name = name.name;
   table.owner = change.user().oid;
   table.schema = *schema;
+  give_default_grants(change.catalog(), DefaultGrants::Kind::kTable, table);
   if (table.schema == change.runtime.temporary_schema) {
     table.persistence = Persistence::kTemporary;
   } else if (on_commit > PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP) {

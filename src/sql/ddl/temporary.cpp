@@ -16,7 +16,10 @@ void as_superuser(Runtime& runtime, const std::function<void(SchemaChange&)>& ac
   const auto& roles = runtime.latest_catalog()->roles;
   const auto found = std::ranges::find_if(roles, [](const auto& role) { return role.second.superuser; });
   const ActingRole acting(runtime, found != roles.end() ? found->second.oid : 0);
-  SchemaChange::run(runtime, action);
+  SchemaChange::run(runtime, [&](SchemaChange& change) {
+    change.cascades = true;
+    action(change);
+  });
 }
 
 // New trees would change the catalog, and so outdate every session's plans at each commit.

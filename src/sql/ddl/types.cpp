@@ -147,7 +147,7 @@ void comment(SchemaChange& change, const Node& node) {
 
 void set_owner(SchemaChange& change, const Node& node) {
   UserType type = lock_subject(change, node, *node.alter_owner_stmt->object, txn::LockMode::kRead);
-  give_to(type, new_owner(change, *node.alter_owner_stmt->newowner));
+  change_owner(change, type, *node.alter_owner_stmt->newowner);
   change.save(type);
 }
 

@@ -85,7 +85,7 @@ void rewrite_table(SchemaChange& change, Oid oid, bool verbose) {
     if (table != nullptr && table->persistence == Persistence::kTemporary &&
         table->schema != change.runtime.temporary_schema)
       return nullptr;
-    if (table == nullptr || change.user().superuser || change.user().oid == table->owner) return table;
+    if (table == nullptr || change.user().acts_for(table->owner)) return table;
     change.runtime.warn("01000", fmt::format("permission denied to vacuum \"{}\", skipping it", table->name));
     return nullptr;
   };

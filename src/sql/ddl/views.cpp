@@ -130,11 +130,13 @@ void require_same_meaning(Runtime& runtime, const View& view, const ViewRecorder
 }
 
 View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStmt& statement,
-                std::vector<OutputColumn>* outputs = nullptr) {
+                std::vector<OutputColumn>* outputs = nullptr, bool is_policy = false) {
   Runtime& runtime = change.runtime;
   for (;;) {
     (void)runtime.take_snapshot();
     ViewRecorder recorder(runtime, runtime.frame().text, query_of_view(runtime.frame().text, statement));
+    if (is_policy)
+      recorder.mention_columns_of(statement.query->select_stmt->from_clause[0]->range_var->location);
     const std::vector<OutputColumn> columns = bind_query(runtime, *statement.query, recorder);
     View view = before;
     name_columns(runtime, view, columns, strings_of(NODES(statement, aliases)));
@@ -162,9 +164,26 @@ bool reads_temporary_relations(SchemaChange& change, const PgQuery__ViewStmt& st
          needs_temporary_relations(change, with_query(change, {}, statement));
 }
 
+void set_options(View& view, NodeList options, bool resets) {
+  std::set<std::string_view> given;
+  for (const Node* node : options) {
+    const PgQuery__DefElem& option = *node->def_elem;
+    const std::string_view name = option.defname;
+    if (name == "check_option") throw unsupported("a view's check_option");
+    if (name != "security_barrier" && name != "security_invoker") {
+      if (resets) continue;
+      throw SqlError(sqlstate::kInvalidParameterValue, "unrecognized parameter \"{}\"", name);
+    }
+    if (!given.insert(name).second && !resets)
+      throw SqlError(sqlstate::kInvalidParameterValue, "parameter \"{}\" specified more than once", name);
+    (name == "security_barrier" ? view.security_barrier : view.security_invoker) =
+        !resets && (option.arg == nullptr || parse_flag(name, option_text(option)));
+  }
+}
+
 void create(SchemaChange& change, const Node& node) {
   const PgQuery__ViewStmt& statement = *node.view_stmt;
-  refuse_other_fields(statement.base, {"view", "aliases", "query", "replace"});
+  refuse_other_fields(statement.base, {"view", "aliases", "query", "replace", "options"});
   if (const PgQuery__WithClause* with = statement.query->select_stmt->with_clause;
       with != nullptr && with->location < 0)
     throw unsupported("CREATE RECURSIVE VIEW");
@@ -186,7 +205,10 @@ void create(SchemaChange& change, const Node& node) {
     view.name = name.name;
     view.schema = schema;
     view.owner = change.user().oid;
+    give_default_grants(change.catalog(), DefaultGrants::Kind::kTable, view);
   }
+  view.security_barrier = view.security_invoker = false;
+  set_options(view, NODES(statement, options), false);
   view = with_query(change, view, statement);
   // pg_dump would write it as one statement, which cannot be loaded.
   if (replaces && view.needs().contains(view.oid)) throw unsupported("a view that names itself");
@@ -251,22 +273,25 @@ void move(SchemaChange& change, const Node& node) {
   change.save(*view);
 }
 
-void set_owner(SchemaChange& change, const Node& node) {
+void alter(SchemaChange& change, const Node& node) {
   const PgQuery__AlterTableStmt& statement = *node.alter_table_stmt;
   std::optional<View> view =
       lock_view(change, {change.runtime, *statement.relation}, statement.missing_ok != 0);
   if (!view) return;
   for (const Node* command : NODES(statement, cmds)) {
     const PgQuery__AlterTableType action = command->alter_table_cmd->subtype;
+    if (const bool resets = action == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions;
+        resets || action == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions) {
+      set_options(*view, NODES(*command->alter_table_cmd->def->list, items), resets);
+      continue;
+    }
     if (action != PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
-      const bool suits_views = action == PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault ||
-                               action == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions ||
-                               action == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions;
+      const bool suits_views = action == PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault;
       if (!suits_views && statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_VIEW)
         throw wrong_kind(view->name, "table");
       throw unsupported("this form of ALTER VIEW");
     }
-    give_to(*view, new_owner(change, *command->alter_table_cmd->newowner));
+    change_owner(change, *view, *command->alter_table_cmd->newowner);
   }
   change.save(*view);
 }
@@ -310,7 +335,7 @@ std::optional<Definition> view_statement(Runtime& runtime, const Node& statement
       (subject == kView || (subject == kColumn && is_view(commented(*statement.comment_stmt)))))
     return {{"COMMENT", comment}};
   if (NODE_IS(statement, ALTER_TABLE_STMT))
-    return altering(statement.alter_table_stmt->objtype, statement.alter_table_stmt->relation, set_owner);
+    return altering(statement.alter_table_stmt->objtype, statement.alter_table_stmt->relation, alter);
   if (NODE_IS(statement, ALTER_OBJECT_SCHEMA_STMT))
     return altering(subject, statement.alter_object_schema_stmt->relation, move);
   if (!NODE_IS(statement, RENAME_STMT)) return std::nullopt;
@@ -344,6 +369,22 @@ Oid define_materialized_view(SchemaChange& change, const PgQuery__CreateTableAsS
   editor.save();
   change.save(view);
   return view.oid;
+}
+
+View record_condition(SchemaChange& change, const Table& table, std::string_view condition) try {
+  const Script script(fmt::format("CREATE VIEW policy AS SELECT FROM {} WHERE {}",
+                                  qualified_name(change.catalog(), table.schema, table.name), condition),
+                      change.runtime.memory);
+  const Override<std::string_view> text(change.runtime.frame().text, script.text());
+  View query = with_query(change, {}, *script.statements()[0]->view_stmt, nullptr, true);
+  if (!query.grouping_keys.empty()) throw unsupported("in a policy, a GROUP BY that relies on a primary key");
+  if (table.persistence != Persistence::kTemporary && needs_temporary_relations(change, query))
+    throw unsupported("a policy that reads a temporary relation");
+  for (const Oid needed : types_used_by(query)) change.rely_on(needed);
+  return query;
+} catch (SqlError& error) {
+  error.location = -1;  // It is not in the client's text.
+  throw;
 }
 
 void drop_view(SchemaChange& change, Oid view) {

@@ -15,6 +15,9 @@ namespace tideline::sql {
 // It has no rows yet. Gives its oid, or 0 if the name is taken and that is allowed.
 [[nodiscard]] Oid define_materialized_view(SchemaChange& change, const PgQuery__CreateTableAsStmt& statement);
 
+// For a policy: see catalog/policies.h. The text has its parentheses. Locks what it needs.
+[[nodiscard]] View record_condition(SchemaChange& change, const Table& table, std::string_view condition);
+
 // These two drop the views with `cascade`, and otherwise throw 2BP01. `name` is such as "table t".
 void release_views(SchemaChange& change, Oid relation_or_key, const std::string& name, bool cascade);
 void release_views_of_column(SchemaChange& change, const Table& table, std::uint16_t column, bool cascade);

@@ -168,12 +168,12 @@ struct Execution {
 // For its lifetime, names and privileges are those of another role. Zero changes nothing.
 class ActingRole {
  public:
-  ActingRole(Runtime& runtime, Oid role) : runtime_(runtime), own_(runtime.role_oid) {
-    if (role != 0) runtime.role_oid = role;
+  ActingRole(Runtime& runtime, Oid role) : runtime_(runtime), own_(runtime.lent_role) {
+    if (role != 0) runtime.lent_role = role;
   }
   ActingRole(const ActingRole&) = delete;
   ActingRole& operator=(const ActingRole&) = delete;
-  ~ActingRole() { runtime_.role_oid = own_; }
+  ~ActingRole() { runtime_.lent_role = own_; }
 
  private:
   Runtime& runtime_;

@@ -18,6 +18,7 @@ class Insert final : public Operator {
       all_columns_.assign(plan_.values.size(), true);
       decoder_.emplace(*plan_.table);
       updater_.emplace(slots, plan_.first, writers_, plan_.values.size(), plan_.on_conflict->assignments);
+      writers_.check_updates_by(plan_.on_conflict->check_updated);
     }
   }
 
@@ -85,6 +86,7 @@ class Insert final : public Operator {
         row[i] = slots().evaluate(*plan_.values[i], arena_);
       if (writers_.is_partitioned()) route(row);
       if (!writer().admit(row)) continue;
+      if (plan_.check) plan_.check(row);
       if (writers_.is_partitioned() && writer().fires_before_row(Trigger::kInsert) &&
           !writer().is_within_bounds(row))
         throw unsupported_anywhere("moving a row to another partition in a BEFORE INSERT trigger");
@@ -189,6 +191,8 @@ class Insert final : public Operator {
       if (existing_.committed_since_snapshot) runtime().take_newest_labels();
       decoder_->turn_to(writers_.current().table, all_columns_);
       decoder_->decode(existing_, slots().from(plan_.first), arena_);
+      // Before the condition, which could reveal a hidden row.
+      if (action.check_existing) action.check_existing(slots().from(plan_.first));
       const bool wanted = slots().passes(action.condition);
       if (wanted ? update_existing(*updater_) : lock_existing()) return wanted;
       if (fires) return false;  // The row is held, so a trigger has cancelled its update.

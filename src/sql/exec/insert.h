@@ -2,6 +2,7 @@
 // ordinary select list. Without `returns_rows` it may give fewer.
 #pragma once
 
+#include "sql/exec/row_check.h"
 #include "sql/exec/row_updater.h"
 
 namespace tideline::sql {
@@ -12,6 +13,8 @@ struct ConflictAction {
   std::vector<ColumnAssignment> assignments;
   ExprPtr condition;
   bool on_any_key = false;  // A partition may have more of them.
+  RowCheck check_existing;
+  RowCheck check_updated;
 };
 
 // Where the rows of an insertion come from, for its errors.
@@ -31,6 +34,7 @@ struct InsertPlan {
   bool returns_rows = false;
   const RowOrigin* origin = nullptr;
   std::optional<Slot> xmax;  // Gets 0 for a row that was inserted, and 1 for one that was updated.
+  RowCheck check;
 };
 
 [[nodiscard]] OperatorPtr make_insert(Slots& slots, OperatorPtr input, InsertPlan plan);

@@ -216,6 +216,7 @@ class Update final : public RowChanger {
       : RowChanger(slots, std::move(input), std::move(target), Trigger::kUpdate),
         can_defer_(!has_effects(execution(), assignments)),
         updater_(slots, first_slot(), writers(), table().columns.size(), std::move(assignments)) {
+    writers().check_updates_by(this->target().check);
     can_defer_ = can_defer_ && writer().can_defer_updates();
   }
 

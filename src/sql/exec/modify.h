@@ -3,6 +3,7 @@
 #pragma once
 
 #include "sql/exec/operators.h"
+#include "sql/exec/row_check.h"
 #include "sql/exec/row_updater.h"
 #include "sql/exec/scan.h"
 
@@ -16,6 +17,7 @@ struct Target {
   // What a row must still satisfy when a concurrent transaction has changed it.
   ExprPtr condition;
   bool returns_rows = true;
+  RowCheck check;  // Of each row as it is updated.
 };
 
 [[nodiscard]] OperatorPtr make_update(Slots& slots, OperatorPtr input, Target target,

@@ -1,6 +1,7 @@
 // The half of Runtime that turns names into objects and back, by the session's search path.
 #include <algorithm>
 
+#include "sql/catalog/roles.h"
 #include "sql/exec/runtime.h"
 #include "sql/expr/function.h"
 #include "sql/parser/parser.h"
@@ -20,7 +21,8 @@ bool Runtime::may_in_schema(const Catalog& in, Oid schema, Privileges any_of) co
   const bool to_use = (any_of & privilege::kUsage) != 0;
   if (schema < kFirstUserOid && to_use) return true;
   const StoredRole& user = role(in);
-  if (schema < kFirstUserOid) return schema == kPublicSchemaOid && (user.superuser || user.can_create);
+  if (schema < kFirstUserOid)
+    return schema == kPublicSchemaOid && (user.superuser || user.may_create_in_public);
   return (to_use && (user.reads_all || user.writes_all)) || may(in, *in.schemas.at(schema), any_of);
 }
 
@@ -141,7 +143,7 @@ std::optional<Oid> Runtime::find_object(TypeId kind, std::string_view name) cons
   const std::vector<std::string> parts = split_name(name);
   if (parts.size() != 1) throw SqlError(sqlstate::kInvalidName, "invalid name syntax");
   if (kind == TypeId::kRegnamespace) return find_schema(*frame_->view_.catalog, parts[0]);
-  const StoredRole* found = frame_->view_.catalog->find_role(parts[0]);
+  const StoredRole* found = find_any_role(*frame_->view_.catalog, parts[0]);
   return found == nullptr ? std::nullopt : std::optional(found->oid);
 }
 
@@ -162,7 +164,7 @@ std::optional<std::string> Runtime::name_of_object(TypeId kind, Oid object) cons
     return named ? std::optional(type_name(named->type, this)) : std::nullopt;
   }
   std::string_view name = kind == TypeId::kRegnamespace ? schema_name(catalog, object) : "";
-  if (const StoredRole* found = kind == TypeId::kRegrole ? catalog.find_role(object) : nullptr)
+  if (const StoredRole* found = kind == TypeId::kRegrole ? find_any_role(catalog, object) : nullptr)
     name = found->name;
   return name.empty() ? std::nullopt : std::optional(quote_identifier(name));
 }

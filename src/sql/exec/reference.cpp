@@ -332,7 +332,7 @@ bool Reference::change_children(const QueuedEvent& event, KeyAction action, Valu
   execution_.snapshot = snapshot_of_now(runtime_);
   // In PostgreSQL an action is itself a trigger, which runs as the owner of the table that has the key.
   const Override deeper(runtime_.trigger_depth, runtime_.trigger_depth + 1);
-  const Override as_owner(runtime_.user_oid, declarer_.owner);
+  const Override as_owner(runtime_.lent_user, declarer_.owner);
   const ActingRole acting(runtime_, declarer_.owner);  // A default, a check or a WHEN may use a sequence.
   const Override<const txn::Snapshot*> seen(runtime_.frame().callers_snapshot,
                                             runtime_.mode.repeatable() ? &own : &execution_.snapshot);
@@ -450,7 +450,7 @@ void Reference::verify_none_under(const Table& partition, const txn::Snapshot& s
 // Empty for a role that may not read the table.
 std::string Reference::describe(const Table& table, std::span<const std::uint16_t> columns,
                                 Values values) const {
-  if (!runtime_.may(*execution_.catalog, table, privilege::kSelect)) return "";
+  if (!runtime_.may_see_any_row(*execution_.catalog, table)) return "";
   std::string names;
   std::string texts;
   for (std::size_t i = 0; i < columns.size(); ++i) {

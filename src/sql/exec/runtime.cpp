@@ -51,6 +51,7 @@ Runtime::Runtime(Services& shared, Client& its_client, std::uint32_t session, st
       session_(session),
       killed_(std::move(killed)) {
   memory = &account;
+  settings.choose_role = [this](std::string_view name) { return choose_role(name); };
   transaction.on_delay([this] { client.send_overdue(statement_started); });
 }
 
@@ -522,7 +523,7 @@ std::optional<Settings::Shown> Runtime::show(std::string_view name) const {
 std::optional<std::string> Runtime::setting(std::string_view name) {
   if (name == "database") return database_name;
   if (name == "current_user") {
-    const StoredRole* user = shared_catalog() ? rights(catalog()).find_role(user_oid) : nullptr;
+    const StoredRole* user = shared_catalog() ? rights(catalog()).find_role(user_oid()) : nullptr;
     return user != nullptr ? user->name : setting("session_authorization");
   }
   const auto shown = show(name);

@@ -52,6 +52,7 @@ struct Services {
   std::atomic<bool> has_dropped_columns = false;  // Or had. Until then, ColumnEraser need not look.
   bool read_only = false;                         // For these two, see EngineOptions.
   const std::atomic<bool>* sessions_may_write = nullptr;
+  std::function<bool()> may_write_new_formats = [] { return true; };  // Likewise.
   std::shared_ptr<routine::Programs> programs = routine::make_programs(workspace.budget);
   AbandonedSchemas abandoned_schemas;
   std::shared_ptr<Exchange> exchange = make_exchange(workspace.budget);
@@ -215,8 +216,29 @@ class Runtime final : public Environment {
   [[nodiscard]] Oid owner_of(const Catalog& in, const Object& code) const;
   // The session's role; 28000 if it has been dropped.
   [[nodiscard]] const StoredRole& role(const Catalog& in) const;
-  [[nodiscard]] bool may(const Catalog& in, const Object& object, Privileges any_of) const;
-  void require(const Catalog& in, const Object& object, Privileges any_of) const;
+  [[nodiscard]] bool may(const Catalog& in, const Object& object, Privileges any_of,
+                         std::uint16_t column = kWholeObject) const;
+  void require(const Catalog& in, const Object& object, Privileges any_of,
+               std::uint16_t column = kWholeObject) const;
+  // The versions of the table's row security that limit the role. None for most. In the past, both the
+  // newest and that of the time do.
+  [[nodiscard]] std::vector<const RowSecurity*> row_security_of(const Catalog& in, const Table& table) const;
+  // Whether an error may show the values of a row.
+  [[nodiscard]] bool may_see_any_row(const Catalog& in, const Table& table) const;
+  // As of now, or else as of `in`. Null once it has been dropped.
+  [[nodiscard]] const Object* with_rights(const Catalog& in, const Object& object) const;
+  // CURRENT_USER.
+  [[nodiscard]] Oid user_oid() const {
+    if (lent_user != 0) return lent_user;
+    return settings.effects().role != 0 ? settings.effects().role : login_oid;
+  }
+  // Whose names and privileges count. The same, except under an ActingRole.
+  [[nodiscard]] Oid role_oid() const { return lent_role != 0 ? lent_role : user_oid(); }
+  // Before a commit that has written: it is to name this session's role and client.
+  void sign_commits() {
+    if (!signs_commits_) [[unlikely]]
+      begin_signing();
+  }
   // By an open statement of the session that names it, under at least that lock.
   [[nodiscard]] bool is_using(Oid table, txn::LockMode least) const;
   // The same under any lock, or through one of its parents.
@@ -319,8 +341,9 @@ class Runtime final : public Environment {
   Client& client;
   const std::string database_name;
   Oid login_oid = 0;
-  Oid role_oid = 0;
-  Oid user_oid = 0;  // CURRENT_USER. The same, except under an ActingRole.
+  std::string client_address;
+  Oid lent_user = 0;  // While code runs with its owner's rights. SET ROLE is then refused.
+  Oid lent_role = 0;  // See ActingRole.
   txn::Transaction transaction;
   TransactionMode mode;
   Settings settings;
@@ -353,8 +376,8 @@ class Runtime final : public Environment {
   void follow(const txn::Snapshot& snapshot);
   void take_labels_of(const CatalogPtr& newer);
   [[nodiscard]] const Catalog& rights(const Catalog& in) const;
-  [[nodiscard]] const Object* with_rights(const Catalog& in,
-                                          const Object& object) const;  // Null once dropped.
+  [[nodiscard]] Settings::ChosenRole choose_role(std::string_view name);
+  void begin_signing();
   const Sequence& open_sequence(Oid oid, std::optional<Privileges> any_of);
   std::int64_t draw(Oid oid, std::optional<Privileges> any_of);
   void send_notice(std::string_view severity, SqlState state, std::string message);
@@ -368,6 +391,7 @@ class Runtime final : public Environment {
   CatalogView earlier_view_;  // The last that had `only_for`.
   std::weak_ptr<const Catalog> kept_while_idle_;
   bool has_let_go_ = false;
+  bool signs_commits_ = false;
   bool has_unshown_edits_ = false;
   std::uint64_t catalog_edits_ = 1;
   std::uint64_t writes_with_all_edits_ =

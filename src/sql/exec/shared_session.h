@@ -6,7 +6,7 @@
 namespace tideline::sql {
 
 [[nodiscard]] inline bool acts_as_superuser(Runtime& runtime) {
-  const StoredRole* user = runtime.latest_catalog()->find_role(runtime.user_oid);
+  const StoredRole* user = runtime.latest_catalog()->find_role(runtime.user_oid());
   return user != nullptr && user->superuser;
 }
 

@@ -49,6 +49,7 @@ class StatementFrame {
       : events(workspace, account), running_events(workspace, account), plan_memory_(&account) {}
 
   std::string_view text;              // In which its locations lie. Only for one that has no plan.
+  std::string_view unaudited_text;    // Its own part of that, until the audit trail has it.
   Execution* execution = nullptr;     // While its operators run.
   const char* stack_start = nullptr;  // That of the client's statement. Null in that one's own frame.
   // These three pass on to the frames inside it.

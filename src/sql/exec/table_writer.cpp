@@ -419,6 +419,7 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, Value* a
     const txn::Outcome outcome = mover_(stored, before, after);
     return outcome == txn::Outcome::kOwnWrite ? unless_overtaken(Trigger::kUpdate, outcome) : outcome;
   }
+  if (update_check_ != nullptr) (*update_check_)(after);
   prepare(after, updated_domain_columns_, key_may_change_);
   require_no_new_children(execution_, table_);
   const bool moves = key_may_change_ && key_ != stored.key;
@@ -536,6 +537,7 @@ void TableWriter::defer_insert(const Value* row) {
 
 void TableWriter::defer_update(const txn::Row& stored, const Value* before, Value* after) {
   regenerated_.fill(after);
+  if (update_check_ != nullptr) (*update_check_)(after);
   prepare(after, updated_domain_columns_, false);
   for (const Index* index : updated_indexes_)
     defer_changes(*index, {before, stored.key}, {after, stored.key});
@@ -588,7 +590,7 @@ void TableWriter::release_buffers() noexcept {
 void TableWriter::fail_duplicate(const Index& index, ByteView key) const {
   SqlError error(sqlstate::kUniqueViolation, "duplicate key value violates unique constraint \"{}\"",
                  index.name);
-  if (execution_.runtime().may(*execution_.catalog, table_, privilege::kSelect)) {
+  if (execution_.runtime().may_see_any_row(*execution_.catalog, table_)) {
     error.detail =
         fmt::format("Key {} already exists.", describe_key(table_, index, key, execution_.runtime()));
   }
@@ -600,7 +602,7 @@ void TableWriter::fail_duplicate(const Index& index, ByteView key) const {
 void TableWriter::fail_row(SqlError error, const Value* row) const {
   constexpr std::size_t kShownBytes = 64;
   error.table = table_.name;
-  if (execution_.runtime().may(*execution_.catalog, table_, privilege::kSelect)) {
+  if (execution_.runtime().may_see_any_row(*execution_.catalog, table_)) {
     std::string values;
     for (std::size_t i = 0; i < table_.columns.size(); ++i) {
       const std::string text = to_text(table_.columns[i].type.id, row[i], execution_.runtime());

@@ -6,6 +6,7 @@
 #include "sql/catalog/rows.h"
 #include "sql/exec/execution.h"
 #include "sql/exec/generated_values.h"
+#include "sql/exec/row_check.h"
 #include "sql/exec/row_notes.h"
 #include "sql/exec/triggers.h"
 #include "sql/exec/write_batch.h"
@@ -25,6 +26,8 @@ class TableWriter {
   // It takes over an update that leads out of this partition's bounds. Without one, that fails.
   using Mover = std::function<txn::Outcome(txn::Row& stored, const Value* before, Value* after)>;
   void move_rows_by(Mover mover) { mover_ = std::move(mover); }
+  // It is given each updated row that stays in this table, after the triggers. It must outlive this.
+  void check_updates_by(const RowCheck& check) { update_check_ = check ? &check : nullptr; }
   // For the rows of a query, in which an outer join gives NULL whatever the domain.
   void take_null_in_domains() { takes_null_in_domains_ = true; }
   [[nodiscard]] bool is_within_bounds(const Value* row);
@@ -156,6 +159,7 @@ class TableWriter {
   bool key_may_change_ = true;
   bool may_leave_partition_ = table_.partition_of != 0;
   Mover mover_;
+  const RowCheck* update_check_ = nullptr;
   txn::RowLock update_lock_ = txn::RowLock::kUpdate;
   std::unique_ptr<TableTriggers> triggers_;  // Null without any.
   GeneratedValues generated_{execution_, table_};

@@ -43,12 +43,18 @@ void TargetWriters::limit_updates_to(const std::vector<bool>& assigned) {
   if (is_partitioned()) assigned_ = assigned;
 }
 
+void TargetWriters::check_updates_by(RowCheck check) {
+  update_check_ = std::move(check);
+  own_.writer.check_updates_by(update_check_);
+}
+
 std::unique_ptr<TargetWriters::Leaf> TargetWriters::make_leaf(const Table& table) {
   const std::size_t of_plan = execution_.written_indexes.size();
   auto leaf = std::make_unique<Leaf>(execution_, table, operations_);
   execution_.written_indexes.resize(of_plan);  // Most executions will not write this leaf.
   leaf->memory_ = {execution_.memory(), 2 * sizeof(Leaf)};
   leaf->writer.move_rows_by(mover_);
+  leaf->writer.check_updates_by(update_check_);
   if (assigned_) leaf->writer.limit_updates_to(*assigned_);
   return leaf;
 }
@@ -95,7 +101,7 @@ void TargetWriters::fail_to_route(EvalContext& context) {
   SqlError error(sqlstate::kCheckViolation, "no partition of relation \"{}\" found for row", table.name);
   error.table = table.name;
   Runtime& runtime = execution_.runtime();
-  if (runtime.may(*execution_.catalog, table, privilege::kSelect))
+  if (runtime.may_see_any_row(*execution_.catalog, table))
     error.detail = fmt::format("Partition key of the failing row contains {}.",
                                describe_key(table, table.partition_key, key_, runtime));
   if (!runtime.mode.repeatable()) throw std::move(error);
@@ -120,6 +126,7 @@ txn::Outcome TargetWriters::move_row(txn::Row& stored, const Value* before, Valu
   if (outcome != txn::Outcome::kDone && !is_kept) return outcome;
   route(after);
   const bool admitted = current_->writer.admit(after);
+  if (admitted && update_check_) update_check_(after);
   if (admitted) current_->writer.insert(after);
   if (!is_kept) source.report_arrival(before, admitted ? after : nullptr);
   return admitted || execution_.runtime().is_applying_row() ? outcome : txn::Outcome::kGone;

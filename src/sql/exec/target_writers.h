@@ -33,6 +33,7 @@ class TargetWriters {
 
   // As in TableWriter. Only the target's own triggers fire for the statement.
   void limit_updates_to(const std::vector<bool>& assigned);
+  void check_updates_by(RowCheck check);
   void begin_statement() { own_.writer.begin_statement(); }
   void end_statement() { own_.writer.end_statement(); }
   void release_buffers() noexcept;
@@ -68,6 +69,7 @@ class TargetWriters {
   Leaf* current_ = &own_;
 
   TableWriter::Mover mover_;
+  RowCheck update_check_;
   std::optional<std::vector<bool>> assigned_;
   boost::unordered_flat_map<Oid, std::unique_ptr<Leaf>> leaves_;
   std::vector<Leaf*> used_;

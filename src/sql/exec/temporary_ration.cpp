@@ -34,14 +34,14 @@ std::shared_ptr<TemporaryRations> make_temporary_rations() { return std::make_sh
 
 bool has_some_right_to_write(const Runtime& runtime, const Catalog& in) {
   const StoredRole& user = runtime.role(in);
-  if (user.superuser || user.writes_all || user.can_create || user.can_create_schemas) return true;
+  if (user.superuser || user.writes_all || user.may_create_in_public || user.may_create_schemas) return true;
   for (const auto& [oid, schema] : in.schemas) {
     if (!schema->name.starts_with(kTemporarySchemaAlias) && runtime.may(in, *schema, privilege::kCreate))
       return true;
   }
   for (const auto& [oid, table] : in.tables) {
     if (table->persistence != Persistence::kTemporary &&
-        runtime.may(in, *table, privilege::kInsert | privilege::kUpdate | privilege::kDelete))
+        runtime.may(in, *table, privilege::kInsert | privilege::kUpdate | privilege::kDelete, kAnyColumn))
       return true;
   }
   return false;
@@ -50,9 +50,10 @@ bool has_some_right_to_write(const Runtime& runtime, const Catalog& in) {
 bool is_rationed(const Runtime& runtime, const Catalog& in) {
   const auto may_read = [&](const auto& entry) {
     return !schema_name(in, entry.second->schema).starts_with(kTemporarySchemaAlias) &&
-           runtime.may(in, *entry.second, privilege::kSelect);
+           runtime.may(in, *entry.second, privilege::kSelect, kAnyColumn);
   };
-  return !runtime.role(in).reads_all && !in.grants_temporary(runtime.role_oid) &&
+  const auto was_granted = [&](Oid role) { return in.grants_temporary(role); };
+  return !runtime.role(in).reads_all && std::ranges::none_of(runtime.role(in).inherited, was_granted) &&
          !has_some_right_to_write(runtime, in) && std::ranges::none_of(in.tables, may_read) &&
          std::ranges::none_of(in.views, may_read);
 }
@@ -63,7 +64,7 @@ bool is_rationed(const Runtime& runtime, const Catalog& in, const Table& table) 
 
 void draw_ration(Runtime& runtime, std::size_t bytes) {
   constexpr std::size_t kOverheadBytes = 32;
-  if (runtime.services.temporary_rations->draw(runtime.user_oid, bytes + kOverheadBytes)) return;
+  if (runtime.services.temporary_rations->draw(runtime.user_oid(), bytes + kOverheadBytes)) return;
   throw SqlError(sqlstate::kInsufficientPrivilege,
                  "permission denied to write over {} MiB a minute to temporary objects",
                  TemporaryRations::kBytesPerMinute / kMiB)

@@ -150,7 +150,7 @@ void TableTriggers::end_statement() {
 
 void TableTriggers::queue(const Trigger& trigger, Trigger::Flags operation, std::uint32_t ending) {
   Runtime& runtime = execution_.runtime();
-  const Cause cause{runtime.user_oid, operation, ending};
+  const Cause cause{runtime.user_oid(), operation, ending};
   runtime.events.add({QueuedEvent::head_for(QueuedEvent::kTrigger, trigger, table_.oid, table_.oid),
                       bytes_of(cause), packed_});
 }
@@ -169,7 +169,8 @@ void fire_queued_trigger(Runtime& runtime, const QueuedEvent& event) {
   if (trigger == table.triggers.end()) return;
   const auto cause = load<Cause>(event.row.data());
   const auto operation = static_cast<Trigger::Flags>(cause.operation);
-  const Override as_writer(runtime.user_oid, cause.user);
+  const Override as_writer(runtime.lent_user,
+                           cause.user == runtime.user_oid() ? runtime.lent_user : cause.user);
   Arena arena(runtime.memory);
   if (cause.ending != 0) {
     if (cause.ending == target_in(runtime.frame(), table.oid, operation).endings)

@@ -1,8 +1,9 @@
-// The grammar is PostgreSQL 15's. Three things that later versions accept are common enough to be
+// The grammar is PostgreSQL 15's. Four things that later versions accept are common enough to be
 // rewritten for it, once it has refused them.
 #include <algorithm>
 #include <charconv>
 #include <map>
+#include <span>
 
 #include "sql/error.h"
 #include "sql/parser/parser.h"
@@ -125,6 +126,59 @@ class JsonConstructors {
   std::map<const char*, std::pair<const char*, std::string>> edits_;  // From where, to where, and by what.
 };
 
+// The options of a membership become the columns of a first role, which the old grammar takes:
+// `GRANT a TO b WITH SET FALSE` is `GRANT "with"("set false"), a TO b`. Empty for any other statement.
+std::string with_options_as_columns(std::span<const std::string_view> words) {
+  const auto is = [&](std::size_t at, std::string_view word) {
+    return at < words.size() && lowercase(words[at]) == word;
+  };
+  const auto text = [&](std::size_t from, std::size_t to) {
+    return from < to ? std::string_view(words[from].data(), words[to - 1].data() + words[to - 1].size()) : "";
+  };
+  std::size_t with = 0;
+  for (std::size_t at = 0; at < words.size(); ++at) {
+    if (is(at, "on")) return {};
+    if (is(at, "with")) with = at;
+  }
+  if (is(0, "revoke") && (is(1, "inherit") || is(1, "set")) && is(2, "option") && is(3, "for"))
+    return fmt::format(R"(REVOKE "with"("{} option"), {})", lowercase(words[1]), text(4, words.size()));
+  if (!is(0, "grant") || with == 0) return {};
+  std::string options;
+  std::size_t at = with;
+  do {
+    if ((!is(at + 2, "option") && !is(at + 2, "true") && !is(at + 2, "false")) ||
+        !is_letter(words[at + 1][0]) || words[at + 1].contains('"'))
+      return {};
+    options += fmt::format(R"({}"{} {}")", options.empty() ? "" : ", ", lowercase(words[at + 1]),
+                           lowercase(words[at + 2]));
+    at += 3;
+  } while (is(at, ","));
+  return fmt::format(R"(GRANT "with"({}), {} {})", options, text(1, with), text(at, words.size()));
+}
+
+std::string with_older_memberships(std::string_view text) {
+  std::string rewritten;
+  const char* copied = text.data();
+  std::vector<std::string_view> words;
+  Tokens tokens(text);
+  for (bool more = true; more;) {
+    const std::string_view token = tokens.next();
+    more = !token.empty();
+    if (more && token != ";") {
+      // Only the first word of any other statement is kept.
+      if (words.empty() || lowercase(words[0]) == "grant" || lowercase(words[0]) == "revoke")
+        words.push_back(token);
+      continue;
+    }
+    if (const std::string older = with_options_as_columns(words); !older.empty()) {
+      rewritten.append(copied, words[0].data()).append(older);
+      copied = words.back().data() + words.back().size();
+    }
+    words.clear();
+  }
+  return rewritten.append(copied, text.data() + text.size());
+}
+
 }  // namespace
 
 std::optional<std::string> rewrite_newer_syntax(std::string_view text, const SqlError& refusal) {
@@ -134,7 +188,8 @@ std::optional<std::string> rewrite_newer_syntax(std::string_view text, const Sql
   } else if (refusal.message.ends_with(" in FROM must have an alias") && refusal.location >= 0) {
     rewritten = with_alias(text, static_cast<std::size_t>(refusal.location));
   } else if (refusal.message.starts_with("syntax error")) {
-    rewritten = JsonConstructors::rewrite(text);
+    rewritten = with_older_memberships(text);
+    if (rewritten == text) rewritten = JsonConstructors::rewrite(text);
   }
   return rewritten.empty() || rewritten == text ? std::nullopt : std::optional(rewritten);
 }

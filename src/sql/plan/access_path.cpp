@@ -7,6 +7,7 @@
 #include "sql/plan/implication.h"
 #include "sql/plan/partition_scan.h"
 #include "sql/plan/restrictions.h"
+#include "sql/plan/row_security.h"
 #include "sql/plan/sizes.h"
 #include "sql/routine/session_reliance.h"
 
@@ -198,8 +199,9 @@ class PathFinder {
       if (all.estimate.cost >= to_beat) return std::nullopt;
 
       std::vector<ExprPtr> filter = earlier_are_false;
+      std::erase_if(one.rest, std::mem_fn(&Conjunct::is_guard));
       split_and(all_of(one.rest), filter);
-      all.arms.emplace_back(std::move(one.path), filter_of(scope_.planning.execution, std::move(filter)));
+      all.arms.emplace_back(std::move(one.path), guarded_filter(scope_, relation_.bit, std::move(filter)));
       all.varies = all.varies || one.varies;
       earlier_are_false.push_back(finish({.kind = ExprKind::kBooleanTest,
                                           .index = static_cast<std::uint32_t>(BooleanTest::kNotTrue),
@@ -236,8 +238,9 @@ class PathFinder {
     std::erase_if(terms, [&](const ExprPtr& term) { return !any_node(*term, is_wanted); });
     const ExprPtr relevant = make_and(std::move(terms));
     return contains(*relevant, ExprKind::kParameter) &&
-           sizes().given_parameters(
-               relevant, [predicate](const ExprPtr& filled) { return implies({&filled, 1}, predicate); });
+           sizes().given_parameters(relevant, [predicate](const ExprPtr& filled) {
+             return implies({&filled, 1}, predicate);
+           });
   }
 
   // How many parts of an entry's key a path can restrict.

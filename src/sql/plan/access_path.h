@@ -9,7 +9,8 @@ namespace tideline::sql {
 struct Conjunct {
   ExprPtr expr;
   References needs;
-  bool is_hint = false;  // It follows from the others, and is of use only to find rows by.
+  bool is_hint = false;   // It follows from the others, and is of use only to find rows by.
+  bool is_guard = false;  // See Relation::guards. These come first in any list.
 };
 using Conjuncts = std::vector<const Conjunct*>;
 

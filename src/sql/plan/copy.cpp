@@ -2,6 +2,7 @@
 #include "sql/copy/format.h"
 #include "sql/exec/insert.h"
 #include "sql/plan/joins.h"
+#include "sql/plan/row_security.h"
 
 namespace tideline::sql {
 namespace {
@@ -113,6 +114,11 @@ PlannedStatement plan_copy_in(Planning planning, const PgQuery__CopyStmt& copy) 
   const Table& table = find_table(planning.execution.runtime(), *planning.execution.catalog, *copy.relation);
   planning.execution.write_action = "COPY FROM";
   planning.use(table, txn::LockMode::kWrite, privilege::kInsert);
+  for (const std::uint16_t column : copied_columns(table, copy))
+    planning.require_on_column(table, privilege::kInsert, column);
+  if (is_policed(planning, table))
+    throw unsupported_anywhere("COPY FROM with row-level security")
+        .with_hint("Use INSERT statements instead.");
   auto query = std::make_unique<Query>(planning.execution);
   Slots& slots = query->slots;
   const Slot row = slots.add(table.columns.size() + 1);  // And TableSlots::leaf_slot().
@@ -148,6 +154,8 @@ QueryPtr plan_copied_rows(Planning planning, const PgQuery__CopyStmt& copy) {
   planning.use(table, txn::LockMode::kRead, privilege::kSelect);
   QueryScope scope(planning, nullptr);
   Relation& relation = scope.add_table(table, table.name);
+  scope.limit_to_readable(relation, table);
+  add_guards(scope, relation, Policy::Command::kSelect);
   for (const std::uint16_t column : copied_columns(table, copy)) {
     scope.query->outputs.push_back(scope.reference({&relation, column, {}}));
     scope.query->columns.push_back(relation.columns[column]);

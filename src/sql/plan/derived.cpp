@@ -6,6 +6,7 @@
 
 #include "sql/exec/set_operation.h"
 #include "sql/plan/effects.h"
+#include "sql/plan/row_security.h"
 #include "sql/plan/scope.h"
 
 namespace tideline::sql {
@@ -108,6 +109,7 @@ Demand DerivedSelect::permitted(Demand demand) const {
   const auto is_outer = [](const Expr& node) { return node.kind == ExprKind::kColumn && node.levels_up > 0; };
   if (has_effects_)
     std::erase_if(demand.conditions, [&](const ExprPtr& term) { return any_node(*term, is_outer); });
+  if (is_barrier_) std::erase_if(demand.conditions, [](const ExprPtr& term) { return !is_leakproof(*term); });
   return demand;
 }
 

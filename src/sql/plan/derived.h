@@ -39,6 +39,7 @@ class DerivedSelect final : public Derived {
   [[nodiscard]] const BoundSelect& bound() const { return *bound_; }
   [[nodiscard]] const BoundSelect* as_select() const override { return planned_ ? nullptr : bound_.get(); }
   void convert_output(std::size_t column, Type type);
+  void make_barrier() { is_barrier_ = true; }  // Only leakproof conditions will reach into it.
   [[nodiscard]] bool has_effects() const override { return has_effects_; }
   // As a query of its own, and only once.
   [[nodiscard]] PlannedSelect plan_query(const Demand& demand) { return bound_->plan(demand); }
@@ -57,6 +58,7 @@ class DerivedSelect final : public Derived {
   BoundSelectPtr bound_;
   bool has_effects_;
   bool planned_ = false;
+  bool is_barrier_ = false;
   std::vector<std::pair<std::size_t, Type>> conversions_;
 };
 

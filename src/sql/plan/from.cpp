@@ -6,6 +6,7 @@
 
 #include "sql/plan/full_join.h"
 #include "sql/plan/function_scan.h"
+#include "sql/plan/row_security.h"
 #include "sql/plan/view_recorder.h"
 #include "sql/plan/view_text.h"
 #include "sql/plan/with.h"
@@ -150,9 +151,16 @@ class FromBinder {
     };
     if (const Table* table = catalog.find_table(oid)) {
       scope_.planning.use(*table, txn::LockMode::kRead, privilege::kSelect);
-      return scope_.add_table(*table, table->name);
+      Relation& relation = scope_.add_table(*table, table->name);
+      scope_.limit_to_readable(relation, *table);
+      add_guards(scope_, relation, Policy::Command::kSelect);
+      return relation;
     }
-    if (const View* view = find_view(catalog, oid)) return in_schema(add_view(scope_, *view), view->schema);
+    if (const View* view = find_view(catalog, oid)) {
+      Relation& relation = add_view(scope_, *view);
+      scope_.limit_to_readable(relation, *view);
+      return in_schema(relation, view->schema);
+    }
     if (const Sequence* sequence = catalog.find_sequence(oid))
       return in_schema(add_sequence(*sequence), sequence->schema);
     const ListedRelation& listed = *relation_with_oid(catalog, oid);

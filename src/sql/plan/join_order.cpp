@@ -41,6 +41,7 @@ JoinOrder::JoinOrder(const QueryScope& scope, const JoinGroup& group, RelationSe
       repeats_(scope.outer.any()) {
   const RelationSet own = group_.relations();
   conjuncts_.reserve(group_.conditions.size() + group_.hints.size());
+  add_guards_first();
   for (ExprPtr& term : group_.conditions) {
     References needs = scope.references(*term);
     repeats_ = repeats_ || needs.outer;
@@ -58,6 +59,22 @@ JoinOrder::JoinOrder(const QueryScope& scope, const JoinGroup& group, RelationSe
   for (const ExprPtr& hint : group_.hints) conjuncts_.push_back({hint, scope.references(*hint), true});
   if (is_lone_query())
     steps.push_back({.item = group_.items.data(), .conjuncts = conjuncts_of(group_.items[0], 0)});
+}
+
+// Each is tested where its table is read, and there before all else, whatever the order of the joins.
+void JoinOrder::add_guards_first() {
+  for (const JoinGroup::Item& item : group_.items) {
+    if (item.relation == nullptr) continue;
+    std::vector<ExprPtr> terms;
+    for (const ExprPtr& guard : item.relation->guards) add_terms(scope_, guard, terms);
+    for (ExprPtr& term : terms) {
+      if (!scope_.references(*term).any() && !is_volatile(*term)) {
+        gates.push_back(std::move(term));
+      } else {
+        conjuncts_.push_back({.expr = std::move(term), .needs = {item.relation->bit}, .is_guard = true});
+      }
+    }
+  }
 }
 
 bool JoinOrder::is_lone_query() const {
@@ -299,7 +316,8 @@ Demand JoinOrder::demand_of(const Relation& relation, const Conjuncts& conjuncts
 void JoinOrder::consider_storing(JoinStep& step, bool has_outer_rows) const {
   for (const Conjunct* conjunct : step.conjuncts) {
     const bool varies = varies_for(*conjunct, step.item->relations);
-    if (is_volatile(*conjunct->expr) || (varies && !add_key(step, *conjunct->expr))) {
+    if ((is_volatile(*conjunct->expr) && !conjunct->is_guard) ||
+        (varies && !add_key(step, *conjunct->expr))) {
       step.residual.push_back(conjunct);
     } else if (!varies) {
       step.local.push_back(conjunct);

@@ -53,6 +53,7 @@ class JoinOrder {
   Precision precision;         // With which the steps were chosen.
 
  private:
+  void add_guards_first();
   struct Candidate {
     std::vector<JoinStep> steps;
     Estimate estimate;

@@ -8,12 +8,12 @@
 
 namespace tideline::sql {
 
-void Planning::require(const Object& table, Privileges needed) const {
-  if (!defines_view) execution.runtime().require(*execution.catalog, table, needed);
+void Planning::require(const Object& table, Privileges needed, std::uint16_t column) const {
+  if (!defines_view) execution.runtime().require(*execution.catalog, table, needed, column);
 }
 
 void Planning::use(const Object& table, txn::LockMode mode, Privileges needed) const {
-  require(table, needed);
+  require(table, needed, kAnyColumn);
   // A rewrite changes the catalog, so every later statement of its transaction is planned anew.
   const Table* stored = defines_view ? nullptr : execution.catalog->find_table(table.oid);
   if (stored != nullptr) execution.runtime().require_rows_of_snapshot(*stored);

@@ -14,8 +14,12 @@ struct CommonTable;
 // What the levels of one statement share while it is planned.
 struct Planning {
   // Checks privileges.
-  void require(const Object& table, Privileges needed) const;
-  // The same, and has the table or view locked before each execution.
+  void require(const Object& table, Privileges needed, std::uint16_t column = kWholeObject) const;
+  void require_on_column(const Table& table, Privileges needed, std::uint16_t column) const {
+    require(table, needed, table.number_of(column));
+  }
+  // Has the table or view locked before each execution. The privilege on any one column is enough here, so
+  // the caller must go on to require it for those that it uses.
   void use(const Object& table, txn::LockMode mode, Privileges needed) const;
 
   // For a query inside this one.
@@ -41,6 +45,7 @@ struct Planning {
   bool defines_view = false;              // Then nothing is read, and nobody needs any privilege.
   const BoundView* view = nullptr;        // That it lies in.
   ViewRecorder* view_recorder = nullptr;  // While the text of a new view is bound.
+  std::vector<Oid> policed;               // The tables in whose policies it lies.
 };
 
 struct PlannedStatement {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/plan/effects.h"
+#include "sql/plan/row_security.h"
 
 namespace tideline::sql {
 namespace {
@@ -21,9 +22,18 @@ Formula used_part(Formula formula, const std::vector<bool>& used) {
   return formula;
 }
 
+// Only their rows can have changed.
+RelationSet locked_in(const JoinGroup& group) {
+  RelationSet locked = 0;
+  for (const JoinGroup::Item& item : group.items) {
+    if (item.relation != nullptr && item.relation->key) locked |= item.relation->bit;
+  }
+  return locked;
+}
+
 // Beside a table that had no match, a formula must not be computed: that would give half a match.
 Rejoin plan_group(const QueryScope& scope, const JoinGroup& group, bool computes) {
-  Rejoin rejoin{.condition = filter_of(scope.planning.execution, group.conditions)};
+  Rejoin rejoin{.condition = guarded_filter(scope, locked_in(group), group.conditions)};
   for (const JoinGroup::Item& item : group.items) {
     if (const Relation* relation = item.relation; relation == nullptr) {
       Rejoin side =

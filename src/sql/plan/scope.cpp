@@ -175,6 +175,26 @@ void QueryScope::bind_condition(const Node* node, Clause clause, std::vector<Exp
   if (node != nullptr) split_and(binder.require_type(bind(*node, clause), TypeId::kBool, clause.name), terms);
 }
 
+ExprPtr QueryScope::bind_apart(const Node& condition, Relation& relation,
+                               const BoundView& query_of_condition) {
+  Names only;
+  only.add(relation);
+  const Override<const BoundView*> mentions(planning.view, &query_of_condition);
+  const Override<CommonTable*> no_common_tables(planning.common_tables, nullptr);
+  const Override<bool> inside(planning.is_top, false);
+  const Override<Names> seen(names, std::move(only));
+  const Override<QueryScope*> no_parent(parent_, nullptr);
+  const Override<Clause> clause(clause_, {});
+  const Override<const Object*> unchecked(relation.partly_readable, nullptr);
+  return binder.require_type(bind(condition, {"policy expressions"}), TypeId::kBool, "POLICY");
+}
+
+void QueryScope::limit_to_readable(Relation& relation, const Object& stored) const {
+  const Execution& execution = planning.execution;
+  if (!planning.defines_view && !execution.runtime().may(*execution.catalog, stored, privilege::kSelect))
+    relation.partly_readable = &stored;
+}
+
 std::pair<std::vector<VisibleColumn>, std::uint16_t> QueryScope::expand_star(const PgQuery__ColumnRef& star) {
   const std::vector<std::string> qualifier = strings_of(NODES(star, fields).first(star.n_fields - 1));
   if (qualifier.empty()) {
@@ -242,7 +262,7 @@ Oid QueryScope::element_domain_of(const Expr& array) const {
 }
 
 // As in PostgreSQL, a value keeps its domain for as long as it is only passed on.
-Oid QueryScope::domain_passed_on(const Expr& expr, Oid OutputColumn::* which) const {
+Oid QueryScope::domain_passed_on(const Expr& expr, Oid OutputColumn::*which) const {
   using enum ExprKind;
   const auto of = [&](const Expr& part) {
     return which == &OutputColumn::domain ? domain_of(part) : element_domain_of(part);
@@ -327,6 +347,10 @@ ExprPtr QueryScope::reference(const VisibleColumn& column, int location) {
 }
 
 ExprPtr QueryScope::reference(const VisibleColumn& column, std::uint16_t levels_up, int location) {
+  if (const Object* stored = column.relation->partly_readable) [[unlikely]] {
+    const std::int16_t number = column.description().column_number;  // Zero for a hidden one.
+    planning.require(*stored, privilege::kSelect, number > 0 ? number - 1 : kWholeObject);
+  }
   column.relation->used[column.column] = true;
   if (planning.view_recorder != nullptr) planning.view_recorder->record_use(column, levels_up, location);
   const auto slot = static_cast<Slot>(column.relation->first + column.column);
@@ -654,7 +678,9 @@ SlotList QueryScope::used_slots(RelationSet set) const {
 void QueryScope::use_only(const SlotList& needed) {
   for (Relation& relation : relations) {
     relation.used.assign(relation.used.size(), false);
-    for (const Slot slot : needed) {
+    SlotList kept = needed;
+    for (const ExprPtr& guard : relation.guards) collect_slots(*guard, kept);
+    for (const Slot slot : kept) {
       if (slot >= relation.first && slot - relation.first < relation.used.size())
         relation.used[slot - relation.first] = true;
     }

@@ -37,6 +37,11 @@ struct Relation {
   std::vector<bool> used;
   bool nullable = false;  // On the optional side of an outer join.
 
+  // Set if the role may read only some of its columns. Each reference to one is then tested.
+  const Object* partly_readable = nullptr;
+  // Row security. A row that fails one of these must reach no other expression, which could reveal it.
+  std::vector<ExprPtr> guards;
+
   // Either a table,
   const Table* table = nullptr;
   std::optional<Slot> key;          // Set when its rows will be written or locked.
@@ -127,6 +132,11 @@ class QueryScope final : public Scope {
   }
   // An index's expression or predicate, as the same text in this query would be folded.
   [[nodiscard]] ExprPtr as_in_query(const StoredExpr& expr, Slot first) const;
+  // A condition that is no part of the statement, such as a policy's. It sees only `relation`.
+  [[nodiscard]] ExprPtr bind_apart(const Node& condition, Relation& relation,
+                                   const BoundView& query_of_condition);
+  // Sets `partly_readable` unless the role may read all of `stored`.
+  void limit_to_readable(Relation& relation, const Object& stored) const;
   // Appends the terms of a condition, which may be null.
   void bind_condition(const Node* node, Clause clause, std::vector<ExprPtr>& terms);
   // Expands each `*`. Appends an expression and a description for each column.
@@ -186,7 +196,7 @@ class QueryScope final : public Scope {
   std::map<Slot, ExprPtr> computed;  // For EXPLAIN.
 
  private:
-  [[nodiscard]] Oid domain_passed_on(const Expr& expr, Oid OutputColumn::* which) const;
+  [[nodiscard]] Oid domain_passed_on(const Expr& expr, Oid OutputColumn::*which) const;
   [[nodiscard]] Relation* find_relation(std::span<const std::string_view> qualifier) const;
   [[nodiscard]] SqlError missing_relation(std::string_view name, int location) const;
   ExprPtr reference(const VisibleColumn& column, std::uint16_t levels_up, int location);

@@ -2,6 +2,7 @@
 
 #include "sql/plan/conditions.h"
 #include "sql/plan/effects.h"
+#include "sql/plan/row_security.h"
 #include "sql/plan/view_recorder.h"
 #include "sql/plan/window.h"
 
@@ -307,6 +308,7 @@ void SelectClauses::lock(Relation& relation) {
   if (action.empty()) action = "SELECT FOR UPDATE";
   ++scope_.planning.execution.effects;
   scope_.make_target(relation);
+  add_guards(scope_, relation, Policy::Command::kUpdate);
   locks_.push_back(&relation);
 }
 

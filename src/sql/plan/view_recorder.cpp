@@ -145,8 +145,15 @@ void ViewRecorder::record_use(const VisibleColumn& column, std::uint16_t levels_
   record_binding(location,
                  {.levels_up = levels_up, .slot = static_cast<Slot>(column.relation->first + column.column)});
   const auto edit = edits_.find(column.relation->location);
-  if (edit != edits_.end() && edit->second.mention && column.column < edit->second.mention->columns.size())
-    edit->second.mention->columns[column.column].used = true;
+  if (edit == edits_.end() || !edit->second.mention || column.column >= edit->second.mention->columns.size())
+    return;
+  MentionedColumn& used = edit->second.mention->columns[column.column];
+  used.used = true;
+  if (column.relation->location != policed_table_) return;
+  if (location < 0 || stars_.contains(location)) throw unsupported("in a policy, all columns of its table");
+  // With an alias, it is written with a qualifier.
+  policed_columns_[location] = {
+      .kind = Mention::Kind::kColumn, .alias = levels_up > 0 ? column.relation->name : "", .columns = {used}};
 }
 
 // Columns that a table gains later are not the view's.
@@ -253,6 +260,18 @@ void ViewRecorder::cast_column(int location, TypeId type) {
                                         Mention{.kind = Mention::Kind::kType, .oid = static_cast<Oid>(type)}};
 }
 
+void ViewRecorder::mention_column(int location, const Mention& column) {
+  if (enum_operands_.contains(location))
+    throw unsupported("in a policy, using a column of a domain as its enum")
+        .with_hint("Cast it to the enum.");
+  const std::size_t first = token_at(location);
+  std::size_t last = first;
+  while (last + 2 < tokens_.size() && tokens_[last + 1] == ".") last += 2;
+  Edit& edit = replace(location, last - first + 1);
+  edit.text.clear();
+  edit.mention = column;
+}
+
 // A dump is loaded without a search path, and PostgreSQL has an extension's functions in "public".
 void ViewRecorder::fix_function(const Node& node) {
   if (!NODE_IS(node, FUNC_CALL) || edits_.contains(node.func_call->location)) return;
@@ -309,6 +328,7 @@ void ViewRecorder::fill(View& view, const Node& query) {
     if (qualifier.names > 1 || alias_of(qualifier) != qualifier.name)
       replace(location, dotted_tokens(qualifier.names)).text = quote_identifier(alias_of(qualifier));
   }
+  for (const auto& [location, column] : policed_columns_) mention_column(location, column);
   for (const auto& [location, star] : stars_) spell_out(location, star);
   for (const auto& [location, literal] : literals_) fix_value(location, literal);
   for (const auto& [location, type] : enum_operands_) cast_column(location, type);

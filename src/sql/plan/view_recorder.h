@@ -25,6 +25,9 @@ class ViewRecorder {
   void record_enum_operand(const Expr& operand);
   void record_grouping_key(const Index& key) { grouping_keys_.insert(key.constraint_oid); }
 
+  // For a policy: makes a mention of each use of a column of the table whose name is at this location.
+  void mention_columns_of(int location) { policed_table_ = location; }
+
   // Sets the text, the mentions and the grouping keys.
   void fill(View& view, const Node& query);
   // Whether each name of the two texts is bound to the same thing, and each literal has the same values.
@@ -72,6 +75,7 @@ class ViewRecorder {
   void spell_out(int location, const Star& star);
   void fix_value(int location, const Literal& literal);
   void cast_column(int location, TypeId type);
+  void mention_column(int location, const Mention& column);
   void fix_function(const Node& node);
   void fix_type(const Node& node);
   void fix_name(const Node& node);
@@ -90,6 +94,8 @@ class ViewRecorder {
   std::map<int, std::vector<Binding>> bindings_;
   std::map<int, TypeId> enum_operands_;
   std::set<Oid> grouping_keys_;
+  std::optional<int> policed_table_;
+  std::map<int, Mention> policed_columns_;
 };
 
 // The text after the AS of a CREATE VIEW.

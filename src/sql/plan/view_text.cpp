@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/catalog/routine.h"
+#include "sql/parser/tokens.h"
 #include "sql/plan/exact_arguments.h"
 #include "sql/system/objects.h"
 #include "sql/types/text.h"
@@ -35,6 +36,12 @@ std::string fill_gaps(const View& view, Runtime& runtime,
       const Routine& routine = require_routine(runtime.catalog(), mention.oid);
       relations[append_apart(text, qualified_name(runtime.catalog(), routine.schema, routine.name), rest)] =
           &mention;
+    } else if (mention.kind == Mention::Kind::kColumn) {
+      const Mention& table = view.mentions[0];
+      const auto column =
+          std::ranges::find(table.columns, mention.columns[0].number, &MentionedColumn::number);
+      const std::string qualifier = mention.alias.empty() ? "" : quote_identifier(table.alias) + ".";
+      append_apart(text, qualifier + quote_identifier(column->name), rest);
     } else if (mention.kind == Mention::Kind::kLiteral) {
       append_apart(text, quote_literal(to_text(TypeId{mention.oid}, mention.value.get(), runtime)), rest);
     } else {
@@ -61,6 +68,14 @@ std::function<bool(const std::string&)> names_in(const Script& query) {
 const MentionedColumn* find_mentioned(const Mention& mention, std::uint16_t number) {
   const auto found = std::ranges::find(mention.columns, number, &MentionedColumn::number);
   return found == mention.columns.end() ? nullptr : &*found;
+}
+
+// The role with whose privileges, and under whose policies, the view's own query runs.
+Oid reader_of(const View& view, const Planning& planning) {
+  const Execution& execution = planning.execution;
+  if (planning.defines_view) return listing_of(*execution.catalog).system_owner;
+  return view.security_invoker ? execution.runtime().user_oid()
+                               : execution.runtime().owner_of(*execution.catalog, view);
 }
 
 std::vector<Oid> find_domains(Runtime& runtime, const View& view) {
@@ -188,6 +203,19 @@ std::string view_definition(const View& view, Runtime& runtime) {
   return fmt::format("SELECT {0} FROM ({1}) AS query ({0})", fmt::join(names, ", "), query);
 }
 
+std::string condition_text(const View& condition, Runtime& runtime) {
+  // Its own table has no alias here, and so goes by its present names.
+  View shown = condition;
+  Mention& table = shown.mentions[0];
+  table.alias = mentioned_relation(shown, table, runtime.catalog()).name;
+  table.columns = columns_of(runtime.catalog(), table.oid);
+  const std::string query = view_query(shown, runtime);
+  Tokens tokens(query);
+  std::string_view token = tokens.next();
+  while (token != "(") token = tokens.next();
+  return {token.data(), query.data() + query.size()};
+}
+
 Relation& add_view(QueryScope& scope, const View& view) {
   Planning planning = scope.planning;
   Execution& execution = planning.execution;
@@ -197,8 +225,7 @@ Relation& add_view(QueryScope& scope, const View& view) {
                    view.name);
   planning.common_tables = nullptr;
   planning.view_recorder = nullptr;
-  planning.owner = planning.defines_view ? listing_of(*execution.catalog).system_owner
-                                         : execution.runtime().owner_of(*execution.catalog, view);
+  planning.owner = reader_of(view, planning);
   const ActingRole acting(execution.runtime(), planning.owner);
   const BoundView& bound =
       *execution.views.emplace_back(parse_view(view, execution.runtime(), execution.memory()));
@@ -224,6 +251,9 @@ Relation& add_view(QueryScope& scope, const View& view) {
     columns[i].domain = given[i].domain;
     columns[i].element_domain = given[i].element_domain;
   }
+  const View* newest =
+      execution.runtime().newer_rights() ? find_view(*execution.runtime().newer_rights(), view.oid) : nullptr;
+  if (view.security_barrier || (newest != nullptr && newest->security_barrier)) derived->make_barrier();
   Relation& relation = scope.add_relation(view.name, std::move(columns));
   relation.derived = std::move(derived);
   relation.is_subquery = true;

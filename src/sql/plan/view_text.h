@@ -29,6 +29,9 @@ void name_as_mentioned(Relation& relation, const Mention& mention, const Catalog
 // One that gives them under their own names, and picks the same functions among later overloads.
 [[nodiscard]] std::string view_definition(const View& view, Runtime& runtime);
 
+// That of a policy (catalog/policies.h), as CREATE POLICY would take it now.
+[[nodiscard]] std::string condition_text(const View& condition, Runtime& runtime);
+
 // Whether an item of a select list or of FROM has no alias, and so takes the name of a type in a cast, which
 // `is_meant` picks out.
 [[nodiscard]] bool is_named_after_type(const Node& item,

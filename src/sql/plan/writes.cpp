@@ -12,6 +12,7 @@
 #include "sql/plan/explained.h"
 #include "sql/plan/implication.h"
 #include "sql/plan/joins.h"
+#include "sql/plan/row_security.h"
 #include "sql/plan/sizes.h"
 #include "sql/plan/with.h"
 #include "sql/types/text.h"
@@ -81,6 +82,7 @@ class WritePlanner {
       }
       assignments.push_back({index, to_default ? default_of(column) : assign(values[i], column)});
     }
+    for (const ColumnAssignment& assignment : assignments) require(privilege::kUpdate, assignment.column);
     // As in PostgreSQL. It shows where one value reads a sequence that another draws from.
     std::ranges::sort(assignments, {}, &ColumnAssignment::column);
     return assignments;
@@ -96,9 +98,22 @@ class WritePlanner {
     returns_rows_ = !list.empty();
   }
 
-  // Once all is bound.
-  void require_right_to_read() const {
-    if (std::ranges::count(target.used, true) > 0) require(privilege::kSelect);
+  // Once all is bound, but before any policy. Gives whether the statement reads any column of it.
+  bool require_right_to_read(const Relation& relation) const {
+    for (std::size_t i = 0; i < relation.used.size(); ++i) {
+      if (!relation.used[i]) continue;
+      i < table.columns.size() ? require(privilege::kSelect, static_cast<std::uint16_t>(i))
+                               : scope.planning.require(table, privilege::kSelect);
+    }
+    return std::ranges::count(relation.used, true) > 0;
+  }
+
+  // For an UPDATE or a DELETE, once all is bound. Gives whether it reads its target.
+  bool limit_rows(Policy::Command command) {
+    const bool reads = require_right_to_read(target);
+    add_guards(scope, target, command);
+    if (reads) add_guards(scope, target, Policy::Command::kSelect);
+    return reads;
   }
 
   // A batch would be overtaken by the writes of a WITH query that it reads.
@@ -106,7 +121,9 @@ class WritePlanner {
     return returns_rows_ || scope.planning.execution.has_inner_writes;
   }
 
-  void require(Privileges needed) const { scope.planning.require(table, needed); }
+  void require(Privileges needed, std::uint16_t column) const {
+    scope.planning.require_on_column(table, needed, column);
+  }
 
   // The rows that an UPDATE or DELETE acts on.
   void bind_rows(NodeList others, const Node* where) {
@@ -122,7 +139,7 @@ class WritePlanner {
   std::pair<OperatorPtr, Target> plan_rows() {
     PlannedJoins joins = plan_joins(scope, from_);
     count_is_given = joins.only_scan != nullptr && joins.only_scan->gives_one_row_at_most();
-    const ExprPtr condition = filter_of(scope.planning.execution, from_.conditions);
+    const ExprPtr condition = guarded_filter(scope, target.bit, from_.conditions);
     return {std::move(joins.root), Target{target.table_slots(), joins.only_scan, condition, writes_singly()}};
   }
 
@@ -198,6 +215,9 @@ class InsertPlanner {
     }
     columns_ = find_columns(table_, names);
     OperatorPtr source = plan_source();
+    if (insert_.select_stmt != nullptr) {
+      for (const std::uint16_t column : columns_) write_.require(privilege::kInsert, column);
+    }
     for (std::size_t i = 0; i < table_.columns.size(); ++i) {
       if (!plan_.values[i]) plan_.values[i] = default_of(table_.columns[i]);
     }
@@ -206,13 +226,35 @@ class InsertPlanner {
     if (insert_.on_conflict_clause != nullptr) plan_.on_conflict = bind_conflict(*insert_.on_conflict_clause);
     if (insert_.n_returning_list > 0) plan_.xmax = write_.target.xmax = scope_.slots().add();
     write_.bind_returning(NODES(insert_, returning_list));
-    write_.require_right_to_read();
+    plan_policies(write_.require_right_to_read(write_.target) || reads_for_conflict_);
     plan_.returns_rows = write_.writes_singly();
     return write_.finish(make_insert(scope_.slots(), std::move(source), std::move(plan_)), "INSERT 0");
   }
 
  private:
   using KnownValues = std::map<std::uint16_t, ExprPtr>;  // By column.
+
+  void plan_policies(bool reads) {
+    using Command = Policy::Command;
+    plan_.check = plan_row_check(scope_, table_, Command::kInsert, reads);
+    if (!plan_.on_conflict || !plan_.on_conflict->updates) return;
+    plan_.on_conflict->check_existing =
+        plan_row_check(scope_, table_, Command::kUpdate, reads, CheckedRow::kExisting);
+    plan_.on_conflict->check_updated = plan_row_check(scope_, table_, Command::kUpdate, reads);
+  }
+
+  // A conflict tells what its index holds.
+  void require_right_to_read(const Index& arbiter) {
+    reads_for_conflict_ = true;
+    std::vector<bool> read(table_.columns.size());
+    for (const KeyPart& part : arbiter.parts) {
+      if (part.expression) mark_columns(part.expression, read);
+      if (!part.expression) read[part.column] = true;
+    }
+    for (std::size_t i = 0; i < read.size(); ++i) {
+      if (read[i]) write_.require(privilege::kSelect, static_cast<std::uint16_t>(i));
+    }
+  }
 
   OperatorPtr plan_source() {
     if (insert_.select_stmt == nullptr) return make_single_row(scope_.slots());
@@ -383,8 +425,9 @@ class InsertPlanner {
     const ExprPtr condition = make_and(where);
     if (!contains(*condition, ExprKind::kParameter)) return false;
     Execution& execution = scope_.planning.execution;
-    const bool implied = Sizes::of(execution).given_parameters(
-        condition, [predicate](const ExprPtr& filled) { return implies({&filled, 1}, predicate); });
+    const bool implied = Sizes::of(execution).given_parameters(condition, [predicate](const ExprPtr& filled) {
+      return implies({&filled, 1}, predicate);
+    });
     // A plan that is made without the values only describes the statement, and never runs.
     return implied || execution.parameters == nullptr;
   }
@@ -430,11 +473,12 @@ class InsertPlanner {
                      "ON CONFLICT DO UPDATE requires inference specification or constraint name")
           .at(clause.location);
     }
-    if (clause.infer != nullptr) write_.require(privilege::kSelect);
     ConflictAction action{find_arbiters(clause.infer), updates, {}, {}, clause.infer == nullptr};
+    if (clause.infer != nullptr) {
+      for (const Index* arbiter : action.arbiters) require_right_to_read(*arbiter);
+    }
     if (!updates) return action;
 
-    write_.require(privilege::kUpdate);
     const Names without_excluded = scope_.names;
     Relation& excluded = scope_.add_table(table_, "excluded");
     plan_.proposed = excluded.first;
@@ -444,6 +488,7 @@ class InsertPlanner {
     scope_.bind_condition(clause.where_clause, {"WHERE"}, where);
     action.condition = scope_.fold(all_of(std::move(where)));
     scope_.names = without_excluded;
+    (void)write_.require_right_to_read(excluded);
     return action;
   }
 
@@ -454,6 +499,7 @@ class InsertPlanner {
   InsertPlan plan_;
   std::vector<std::uint16_t> columns_;               // Those that the source gives, in its order.
   std::map<std::size_t, KnownValues> known_values_;  // By row.
+  bool reads_for_conflict_ = false;
 };
 
 }  // namespace
@@ -472,7 +518,8 @@ PlannedStatement plan_update(Planning planning, const PgQuery__UpdateStmt& updat
   // PostgreSQL's order, which decides the type of a parameter that both have.
   write.bind_returning(NODES(update, returning_list));
   std::vector<ColumnAssignment> assignments = write.bind_assignments(NODES(update, target_list));
-  write.require_right_to_read();
+  RowCheck check = plan_row_check(write.scope, write.table, Policy::Command::kUpdate,
+                                  write.limit_rows(Policy::Command::kUpdate));
   // A value that is only overwritten is not read, which may spare reading a large one.
   std::vector<bool>& used = write.target.used;
   for (std::size_t i = 0; i < used.size(); ++i) {
@@ -480,6 +527,7 @@ PlannedStatement plan_update(Planning planning, const PgQuery__UpdateStmt& updat
   }
   mark_columns_to_write(planning.execution, write.table, Trigger::kUpdate, used);
   auto [rows, target] = write.plan_rows();
+  target.check = std::move(check);
   return write.finish(
       make_update(write.scope.slots(), std::move(rows), std::move(target), std::move(assignments)), "UPDATE");
 }
@@ -490,7 +538,7 @@ PlannedStatement plan_delete(Planning planning, const PgQuery__DeleteStmt& erase
   WritePlanner write(planning, erase, "DELETE", privilege::kDelete);
   write.bind_rows(NODES(erase, using_clause), erase.where_clause);
   write.bind_returning(NODES(erase, returning_list));
-  write.require_right_to_read();
+  (void)write.limit_rows(Policy::Command::kDelete);
   mark_columns_to_write(planning.execution, write.table, Trigger::kDelete, write.target.used);
   auto [rows, target] = write.plan_rows();
   return write.finish(make_delete(write.scope.slots(), std::move(rows), std::move(target)), "DELETE");

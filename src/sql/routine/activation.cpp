@@ -53,7 +53,8 @@ NameConflict conflict_rule(Runtime& runtime, const Program& program) {
   const auto sets_it = [](std::string_view clause) {
     return clause.starts_with("plpgsql.variable_conflict=");
   };
-  const bool affects_others = runtime.user_oid != runtime.login_oid || runtime.frame().is_for_index;
+  const bool affects_others =
+      (runtime.lent_user != 0 && runtime.lent_user != runtime.login_oid) || runtime.frame().is_for_index;
   if (affects_others && std::ranges::none_of(program.routine.settings, sets_it)) return NameConflict::kError;
   return *prefers_variables ? NameConflict::kUseVariable : NameConflict::kUseColumn;
 }

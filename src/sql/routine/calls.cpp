@@ -24,20 +24,20 @@ class Surroundings {
       : runtime_((runtime.require_nestable(), runtime)),
         entered_(runtime,
                  lasting != nullptr ? *lasting : frame_.emplace(runtime.services.workspace, runtime.account)),
-        caller_(runtime.user_oid),
-        acting_(runtime, caller_) {}  // Not as the owner of a view that is being planned.
+        user_(runtime.lent_user, runtime.lent_user),
+        acting_(runtime.lent_role, 0) {}  // Not as the owner of a view that is being planned.
   Surroundings(const Surroundings&) = delete;
   Surroundings& operator=(const Surroundings&) = delete;
-  ~Surroundings() { runtime_.user_oid = caller_; }
+  ~Surroundings() = default;
 
-  void become(Oid role) { runtime_.user_oid = runtime_.role_oid = role; }
+  void become(Oid role) { runtime_.lent_user = role; }
 
  private:
   Runtime& runtime_;
   std::optional<StatementFrame> frame_;
   Runtime::InFrame entered_;
-  Oid caller_;
-  ActingRole acting_;
+  Override<Oid> user_;
+  Override<Oid> acting_;
 };
 
 // The SET clauses of a routine. After an error, the rollback undoes them.

@@ -57,10 +57,10 @@ Meaning::Meaning(const Runtime& runtime)
     : catalog_(runtime.shared_catalog()),
       rights_(runtime.newer_rights()),
       binding_(runtime.settings.effects().binding),
-      role_(runtime.role_oid) {}
+      role_(runtime.role_oid()) {}
 
 bool Meaning::holds_for(const Runtime& runtime) const {
-  return role_ == runtime.role_oid && is_same(catalog_, runtime.shared_catalog()) &&
+  return role_ == runtime.role_oid() && is_same(catalog_, runtime.shared_catalog()) &&
          is_same(rights_, runtime.newer_rights()) && binding_ == runtime.settings.effects().binding;
 }
 

@@ -80,7 +80,7 @@ class BodyReader {
 
   void add(Oid routine, Bindings bindings) {
     if (find_routine(catalog_, routine) == nullptr) return;
-    const auto [call, is_new] = seen_.emplace(routine, runtime_.role_oid, std::move(bindings));
+    const auto [call, is_new] = seen_.emplace(routine, runtime_.role_oid(), std::move(bindings));
     if (is_new) unread_.push_back(*call);
   }
 

@@ -352,6 +352,7 @@ std::optional<std::string> Commands::call(Portal& portal, bool among_others) {
 std::string Commands::run(Portal& portal, bool among_others) {
   const Node& node = *portal.prepared->node;
   runtime_.frame().text = portal.prepared->script->text();
+  const Override audited(runtime_.frame().unaudited_text, portal.prepared->text);
   if (into_clause_of(node) != nullptr) return TableFromQuery(node).run(runtime_, portal);
   const bool in_block = is_in_block(among_others);
   // Such a statement is a transaction of its own, even at the start of a pipeline.
@@ -451,8 +452,9 @@ std::string Commands::set(const PgQuery__VariableSetStmt& statement, bool in_blo
     slots_of(runtime_).import_snapshot(runtime_, constant_text(*statement.args[0]));
     return "SET";
   }
-  if (name == "role" || name == "session_authorization") {
-    if (statement.n_args > 0) throw unsupported(fmt::format("SET {}", name));
+  if (name == "session_authorization") {
+    if (statement.n_args > 0) throw unsupported("SET SESSION AUTHORIZATION").with_hint("Use SET ROLE.");
+    runtime_.set("role", std::nullopt, statement.is_local != 0);
     return statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET ? "RESET" : "SET";  // Pools send these.
   }
   if (!in_block && (statement.is_local != 0 || name == "TRANSACTION")) {
@@ -480,6 +482,7 @@ std::string Commands::discard(const PgQuery__DiscardStmt& statement) {
     if (runtime_.notifier) runtime_.notifier->unlisten({});
     close_named_statements();
     close_statement("");
+    runtime_.set("role", std::nullopt, false);
     runtime_.settings.reset_all();
   }
   if (all || statement.target == PG_QUERY__DISCARD_MODE__DISCARD_TEMP) drop_temporary_objects(runtime_);

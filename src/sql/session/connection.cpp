@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/exec/login.h"
 #include "sql/exec/notifications.h"
 #include "sql/exec/serial_reads.h"
 #include "sql/exec/statement_totals.h"
@@ -129,13 +130,12 @@ Outcome<> Connection::log_in(const Login& login) {
     if (role == nullptr || !role->can_login) {
       throw SqlError(sqlstate::kInvalidAuthorization, "role \"{}\" is not permitted to log in", login.user);
     }
-    runtime_.login_oid = runtime_.role_oid = runtime_.user_oid = role->oid;
+    runtime_.login_oid = role->oid;
+    runtime_.client_address = login.client_address;
     shown_.set_user(role->oid);
     settings.force("session_authorization", role->name);
     settings.force("is_superuser", role->superuser ? "on" : "off");
-    for (const auto& [name, value] : role->settings) {
-      if (!login.resumes) settings.set(name, value, false);
-    }
+    if (!login.resumes) apply_settings_of(*role, runtime_);
     for (const auto& [name, value] : login.settings) {
       check_utf8(name);
       check_utf8(value);
@@ -604,7 +604,7 @@ void Connection::end_statement(std::string_view outcome) {
 void Connection::count_call(Portal& portal) {
   const Duration took =
       std::exchange(portal.time_counted, {}) + statement_ended_ - runtime_.statement_started;
-  runtime_.services.totals->add({portal.prepared->id(), runtime_.user_oid}, portal.prepared->text, took,
+  runtime_.services.totals->add({portal.prepared->id(), runtime_.user_oid()}, portal.prepared->text, took,
                                 std::exchange(portal.rows_counted, 0));
 }
 

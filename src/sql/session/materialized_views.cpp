@@ -22,7 +22,7 @@ std::uint64_t fill_from_query(Runtime& runtime, Oid oid, bool replaces) try {
   (void)runtime.take_snapshot();
   const CatalogPtr catalog = runtime.shared_catalog();
   const View& view = *catalog->views.at(oid);
-  const Override user(runtime.user_oid, view.owner);
+  const Override user(runtime.lent_user, view.owner);
   const ActingRole acting(runtime, view.owner);
   const Override busy(runtime.frame().bars_writes, true);
   const Settings::ScopedMark settings(runtime.settings);

@@ -63,7 +63,7 @@ void require_writable_as_seen(std::span<const RelationLock> locks, const Catalog
 }
 
 bool Plan::is_for(const Runtime& session) const {
-  return role == session.role_oid && (only_for == nullptr || only_for == &session) &&
+  return role == session.role_oid() && (only_for == nullptr || only_for == &session) &&
          binding == session.settings.effects().binding;
 }
 
@@ -96,7 +96,7 @@ std::unique_ptr<Plan> Prepared::plan(Runtime& runtime, const Value* values) {
   made->catalog_version = runtime.catalog().version;
   made->newer_rights = runtime.newer_rights();
   made->binding = runtime.settings.effects().binding;
-  made->role = runtime.role_oid;
+  made->role = runtime.role_oid();
   made->avoids_indexes = runtime.mode.built_index;
   if (runtime.transaction.changed_catalog()) made->only_for = &runtime;
   made->execution.parameters = values;

@@ -32,7 +32,7 @@ bool have_same_description(const Prepared& left, const Prepared& right) {
 
 void append_meaning(const Runtime& session, std::string_view text, Bytes& key) {
   Encoder out(key);
-  out.put(session.role_oid);
+  out.put(session.role_oid());
   out.put_sized(session.database_name);
   out.put_sized(session.settings.effects().binding);
   key += text;

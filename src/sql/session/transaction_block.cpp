@@ -52,6 +52,7 @@ void TransactionBlock::commit_writes() {
     if (receipt.page != 0) must(runtime_.transaction.commit_with_receipt(receipt.page, receipt.bytes));
   }
   if (wrote && killed_.stop_requested()) throw terminated();
+  if (wrote) runtime_.sign_commits();
   notifies ? runtime_.notifier->commit() : void(must(runtime_.transaction.commit()));
   if (relay != nullptr) relay->committed();
   runtime_.drawn_numbers.log(runtime_.services.database, runtime_.transaction);

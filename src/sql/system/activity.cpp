@@ -1,4 +1,5 @@
 // What a node's sessions are doing, who waits for whom, and how to stop one.
+#include "sql/catalog/roles.h"
 #include "sql/engine.h"
 #include "sql/exec/runtime.h"
 #include "sql/expr/function.h"
@@ -36,17 +37,23 @@ struct Activity : SessionInfo {
   }
 };
 
-// As in PostgreSQL, only a superuser may look into another role's session, or stop it.
-bool may_reach(Runtime& runtime, const SessionInfo& session) {
+bool may_look_into(Runtime& runtime, const SessionInfo& session) {
   const StoredRole& user = runtime.role(runtime.catalog());
-  return user.superuser || user.oid == session.user_oid;
+  return user.acts_for(session.user_oid) || user.inherits_from(kReadAllStatsRole);
+}
+
+bool may_stop(Runtime& runtime, const SessionInfo& session) {
+  const StoredRole& user = runtime.role(runtime.catalog());
+  const StoredRole* other = runtime.catalog().find_role(session.user_oid);
+  if (other != nullptr && other->superuser) return user.superuser;
+  return user.acts_for(session.user_oid) || user.inherits_from(kSignalBackendRole);
 }
 
 std::vector<Activity> list_activity(const Catalog& /*catalog*/, Environment& environment) {
   Runtime& runtime = environment.session();
   std::vector<Activity> all;
   for (SessionInfo& session : runtime.services.engine.sessions()) {
-    const bool is_open = may_reach(runtime, session);
+    const bool is_open = may_look_into(runtime, session);
     const WallTime seen_at =
         wall_now() - std::chrono::duration_cast<WallTime::duration>(now() - session.seen_at);
     all.push_back({std::move(session), is_open, seen_at});
@@ -77,7 +84,7 @@ Value stop_backend(const Call& call) {
   const bool terminates = function_name(call.expr) == "pg_terminate_backend";
   for (const SessionInfo& session : runtime.services.engine.sessions()) {
     if (std::cmp_not_equal(session.id, call.integer(0))) continue;
-    if (!may_reach(runtime, session))
+    if (!may_stop(runtime, session))
       throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied to {}",
                      terminates ? "terminate process" : "cancel query");
     Engine& engine = runtime.services.engine;

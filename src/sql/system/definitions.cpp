@@ -162,7 +162,7 @@ Value access_list(const Catalog& catalog, char kind, Oid owner, const std::map<O
                   Arena& arena) {
   static const std::map<char, std::string_view> kOfOwner = {{'r', "arwdDxtm"}, {'s', "rwU"}, {'n', "UC"},
                                                             {'T', "U"},        {'f', "X"},   {'F', "X"},
-                                                            {'l', "U"},        {'d', "CTc"}};
+                                                            {'l', "U"},        {'d', "CTc"}, {'c', ""}};
   const auto own = kOfOwner.find(kind);
   if (own == kOfOwner.end())
     throw unsupported(fmt::format("the privileges of an object of kind \"{}\"", kind));
@@ -174,7 +174,8 @@ Value access_list(const Catalog& catalog, char kind, Oid owner, const std::map<O
   // A stored function is 'F': PUBLIC's right is among its grants.
   if (kind == 'T' || kind == 'l' || kind == 'f') add(kEveryRole, own->second);
   if (kind == 'd') add(kEveryRole, grants.contains(kEveryRole) ? "c" : "Tc");
-  add(owner, own->second);
+  // A column is 'c', and so is whatever else lists only what was granted.
+  if (kind != 'c') add(owner, own->second);
   for (const auto& [grantee, held] : grants) {
     using namespace privilege;  // NOLINT(google-build-using-namespace)
     std::string letters;
@@ -191,7 +192,7 @@ Value access_list(const Catalog& catalog, char kind, Oid owner, const std::map<O
                                       {kExecute, 'X'}}) {
       if ((held & one) != 0) letters += letter;
     }
-    if (grantee != owner && held != 0) add(grantee, letters);
+    if ((grantee != owner || kind == 'c') && held != 0) add(grantee, letters);
   }
   return list.finish(arena);
 }

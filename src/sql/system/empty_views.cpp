@@ -13,11 +13,6 @@ struct EmptyView {
 };
 
 constexpr auto kEmptyViews = std::to_array<EmptyView>({
-    {3256, "pg_policy",
-     "oid: oid polrelid name: polname char: polcmd bool: polpermissive _oid: polroles text: polqual "
-     "polwithcheck"},
-    {12024, "pg_policies",
-     "name: schemaname tablename policyname text: permissive _name: roles text: cmd qual with_check"},
     {3381, "pg_statistic_ext",
      "oid: oid stxrelid stxnamespace stxowner name: stxname int2: stxstattarget _char: stxkind"},
     {3541, "pg_range", "oid: rngtypid rngsubtype rngmultitypid rngcollation rngsubopc"},
@@ -28,7 +23,6 @@ constexpr auto kEmptyViews = std::to_array<EmptyView>({
     {1417, "pg_foreign_server",
      "oid: oid srvowner srvfdw name: srvname text: srvtype srvversion _text: srvacl srvoptions"},
     {3394, "pg_init_privs", "oid: objoid classoid int4: objsubid char: privtype _text: initprivs"},
-    {826, "pg_default_acl", "oid: oid defaclrole defaclnamespace char: defaclobjtype _text: defaclacl"},
     {2605, "pg_cast", "oid: oid castsource casttarget castfunc char: castcontext castmethod"},
     {3576, "pg_transform", "oid: oid trftype trflang regproc: trffromsql trftosql"},
 

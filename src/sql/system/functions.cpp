@@ -8,6 +8,7 @@
 #include "sql/parser/keywords.h"
 #include "sql/system/definitions.h"
 #include "sql/system/partition_views.h"
+#include "sql/system/policy_views.h"
 #include "sql/system/publication_views.h"
 #include "sql/system/statement_view.h"
 #include "sql/system/transaction_functions.h"
@@ -43,6 +44,9 @@ Value expression(const Call& call) {
   const Table* table = catalog_of(call).find_table(call.oid(1));
   if (table != nullptr && call.text(0) == kPartitionBound)
     return call.keep(bound_definition(catalog_of(call), *table, call.environment()));
+  if (const auto policy =
+          table != nullptr ? policy_text(*table, call.text(0), call.environment()) : std::nullopt)
+    return call.keep(*policy);
   std::vector<const StoredExpr*> stored =
       table != nullptr ? expressions_of(*table) : expressions_of_domains(catalog_of(call));
   std::ranges::sort(stored, std::greater(), [](const StoredExpr* expr) { return expr->text.size(); });
@@ -297,6 +301,7 @@ void add_catalog_functions(FunctionTable& table) {
   add_notification_functions(table);
   add_statement_reset(table);
   add_trigger_functions(table);
+  add_policy_functions(table);
   add_partition_functions(table);
 
   // There are no extended statistics, and no comments on shared objects.

@@ -20,7 +20,7 @@ constexpr Privileges kAnyPrivilege = UINT16_MAX;
 const char* yes_or_no(bool yes) { return yes ? "YES" : "NO"; }
 
 bool may_see(const Catalog& catalog, Environment& environment, const Object* object) {
-  return object == nullptr || environment.session().may(catalog, *object, kAnyPrivilege);
+  return object == nullptr || environment.session().may(catalog, *object, kAnyPrivilege, kAnyColumn);
 }
 
 using Name = std::pair<Oid, std::string>;  // With schema 0, it is NULL.
@@ -211,7 +211,7 @@ std::vector<ListedColumn> list_columns(const Catalog& catalog, Environment& envi
 
 SystemView columns() {
   using R = const ListedColumn&;
-  const auto of_identity = [](std::int64_t txn::SequenceRules::* rule) {
+  const auto of_identity = [](std::int64_t txn::SequenceRules::*rule) {
     return [rule](R r) {
       return r.identity != nullptr ? ViewValue(std::to_string(r.identity->rules.*rule)) : ViewValue();
     };
@@ -287,7 +287,7 @@ SystemView sequences() {
     std::erase_if(all, [](Relation r) { return r->sequence->for_identity; });
     return all;
   };
-  const auto rule = [](std::int64_t txn::SequenceRules::* which) {
+  const auto rule = [](std::int64_t txn::SequenceRules::*which) {
     return [which](Relation r) { return std::to_string(r->sequence->rules.*which); };
   };
   return Builder<Relation>(13005, "sequences", list)
@@ -382,7 +382,7 @@ std::vector<ConstraintColumn> constraint_columns(const Catalog& catalog, Environ
     const bool refers = OfParent && r->key != nullptr;
     const Table* table = refers ? r->parent : r->table;
     const StoredRole& user = environment.session().role(catalog);
-    if (OfParent && table != nullptr && !user.superuser && table->owner != user.oid) continue;
+    if (OfParent && table != nullptr && !user.acts_for(table->owner)) continue;
     for (std::size_t i = 0; i < r->columns.size(); ++i)
       all.push_back({r, table, (refers ? r->parent_columns : r->columns)[i], i});
   }

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "sql/catalog/publications.h"
+#include "sql/catalog/roles.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/subscriptions.h"
 #include "sql/exec/runtime.h"
@@ -29,6 +30,10 @@ class Lister {
   explicit Lister(const Catalog& catalog) : catalog_(catalog) {}
 
   Listing list() && {
+    for (const auto& [oid, table] : catalog_.tables) {
+      for (const Policy& policy : table->row_security.policies)
+        describe(policy.oid, kPgPolicyOid, policy.comment);
+    }
     for (const auto& [name, role] : catalog_.roles) {
       if (role.superuser && (all_.system_owner == 0 || role.oid < all_.system_owner))
         all_.system_owner = role.oid;
@@ -243,7 +248,7 @@ std::optional<txn::SequenceState> sequence_state(Environment& environment, Oid o
 
 std::string role_name(const Catalog& catalog, Oid role) {
   if (role == kDatabaseOwnerOid) return "pg_database_owner";
-  const StoredRole* found = catalog.find_role(role);
+  const StoredRole* found = find_any_role(catalog, role);
   return found != nullptr ? found->name : fmt::format("unknown (OID={})", role);
 }
 

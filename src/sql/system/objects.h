@@ -17,6 +17,7 @@ inline constexpr Oid kPgAttrdefOid = 2604;
 inline constexpr Oid kPgConstraintOid = 2606;
 inline constexpr Oid kPgNamespaceOid = 2615;
 inline constexpr Oid kPgRewriteOid = 2618;
+inline constexpr Oid kPgPolicyOid = 3256;
 inline constexpr Oid kDatabaseOid = 5;
 inline constexpr Oid kDatabaseOwnerOid = 6171;  // PostgreSQL's owner of the schema "public".
 inline constexpr int kUtf8Encoding = 6;

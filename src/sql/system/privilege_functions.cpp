@@ -1,7 +1,9 @@
 // has_table_privilege() and its kin. They ask what statements ask, so the two cannot disagree.
 #include <algorithm>
+#include <map>
 #include <ranges>
 
+#include "sql/catalog/roles.h"
 #include "sql/catalog/routine.h"
 #include "sql/exec/execution.h"
 #include "sql/expr/function.h"
@@ -102,12 +104,14 @@ const ListedRelation* relation_in(const Question& question) {
                                : question.oid());
 }
 
-Value on_relation(const Question& question, const ListedRelation* relation) {
+Value on_relation(const Question& question, const ListedRelation* relation,
+                  std::uint16_t column = kWholeObject) {
   const Privileges wanted = question.wanted();
   if (relation == nullptr) return {};
   return question.answer([&] {
-    if (relation->object != nullptr) return question.runtime.may(question.catalog, *relation->object, wanted);
-    if (relation->index != nullptr) return relation->owner == question.runtime.role_oid;
+    if (relation->object != nullptr)
+      return question.runtime.may(question.catalog, *relation->object, wanted, column);
+    if (relation->index != nullptr) return question.runtime.role(question.catalog).acts_for(relation->owner);
     return (wanted & may::kSelect) != 0 && relation->name != "pg_authid";
   });
 }
@@ -117,10 +121,9 @@ Value on_table(const Call& call) {
   return on_relation(question, relation_in(question));
 }
 
-// No column has privileges of its own.
 Value on_any_column(const Call& call) {
   const Question question(call, kColumnRights);
-  return on_relation(question, relation_in(question));
+  return on_relation(question, relation_in(question), kAnyColumn);
 }
 
 Value on_column(const Call& call) {
@@ -133,8 +136,10 @@ Value on_column(const Call& call) {
            (by_name ? column.name == call.text(at) : column.number == call.integer(at));
   };
   if (!by_name && call.integer(at) < 0) throw unsupported("a system column");
-  if (relation == nullptr || std::ranges::any_of(relation->attributes, is_it))
-    return on_relation(question, relation);
+  if (relation == nullptr) return on_relation(question, nullptr);
+  if (const auto column = std::ranges::find_if(relation->attributes, is_it);
+      column != relation->attributes.end())
+    return on_relation(question, relation, static_cast<std::uint16_t>(column->number - 1));
   if (!by_name) return on_relation(question, nullptr);
   throw SqlError(sqlstate::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", call.text(at),
                  relation->name);
@@ -185,13 +190,44 @@ Value on_database(const Call& call) {
   return question.answer([&] {
     return (wanted & may::kUsage) != 0 ||
            ((wanted & may::kTemporary) != 0 && question.runtime.may_create_temporary(question.catalog)) ||
-           ((wanted & may::kCreate) != 0 && question.runtime.role(question.catalog).can_create_schemas);
+           ((wanted & may::kCreate) != 0 && question.runtime.role(question.catalog).may_create_schemas);
   });
+}
+
+Value on_role(const Call& call) {
+  Runtime& runtime = call.environment().session();
+  const Catalog& catalog = runtime.newer_rights() ? *runtime.newer_rights() : runtime.catalog();
+  const auto role_at = [&](std::size_t i) {
+    return call.type_of(i) == kOid ? call.oid(i)
+                                   : parse_object_name(kRegrole, quote_identifier(call.text(i)), runtime);
+  };
+  const Oid member = call.args.size() == 3 ? role_at(0) : runtime.user_oid();
+  const Oid group = role_at(call.args.size() - 2);
+  const StoredRole* asked = catalog.find_role(member);
+  bool has_it = asked != nullptr && asked->superuser;
+  const std::map<std::string_view, bool GroupGrant::*> kinds{
+      {"member", nullptr}, {"usage", &GroupGrant::inherit}, {"set", &GroupGrant::set}};
+  const std::string list = lowercase(call.args.back().as_bytes());
+  for (const auto piece : std::views::split(list.empty() ? std::string_view(",") : list, ',')) {
+    std::string_view word = trim_spaces({piece.begin(), piece.end()});
+    const bool as_admin = word.ends_with(" with admin option") || word.ends_with(" with grant option");
+    if (as_admin) word = word.substr(0, word.find(' '));
+    if (!kinds.contains(word))
+      throw SqlError(sqlstate::kInvalidParameterValue, "unrecognized privilege type: \"{}\"", word);
+    has_it = has_it || (as_admin ? find_administrator(catalog, member, group) != 0
+                                 : std::ranges::count(groups_of(catalog, member, kinds.at(word)), group) > 0);
+  }
+  return Value::boolean(has_it);
 }
 
 }  // namespace
 
 void add_privilege_functions(FunctionTable& table) {
+  for (const TypeId group : {kName, kOid}) {
+    table.add("pg_has_role", {group, kText}, kBool, on_role).stable();
+    for (const TypeId member : {kName, kOid})
+      table.add("pg_has_role", {member, group, kText}, kBool, on_role).stable();
+  }
   const auto add = [&](std::string_view name, const std::vector<TypeId>& parameters, FunctionBody body) {
     table.add(name, parameters, kBool, body).stable();
     for (const TypeId role : {kName, kOid}) {

@@ -63,6 +63,25 @@ Oid file_number_of(Relation r) {
   return r->kind == 'S' ? r->oid : 0;
 }
 
+bool has_row_security(Relation r) { return r->kind == 'r' && r->table->row_security.enabled; }
+
+ViewValue options_of(Relation r, const Reader& reader) {
+  const View* view = find_view(reader.catalog, r->oid);
+  ArrayBuilder options;
+  if (view != nullptr && view->security_barrier) options.add(Value::bytes("security_barrier=true"));
+  if (view != nullptr && view->security_invoker) options.add(Value::bytes("security_invoker=true"));
+  Arena arena;
+  return only_if(options.size() > 0, options.finish(arena));
+}
+
+ViewValue granted_on_column(const RelationAttribute& r, const Reader& reader) {
+  const Object* relation = r.relation.object;
+  const auto number = static_cast<std::uint16_t>(r.attribute.number - 1);
+  if (relation == nullptr || !relation->column_grants.contains(number)) return {};
+  Arena arena;
+  return access_list(reader.catalog, 'c', relation->owner, relation->column_grants.at(number), arena);
+}
+
 SystemView pg_class() {
   return ViewBuilder<Relation>(kPgClassOid, "pg_class", relations_of_kind<'r', 'i', 'S', 'v', 'c'>)
       .column("oid", kOid, &ListedRelation::oid)
@@ -100,13 +119,16 @@ SystemView pg_class() {
       .column("reltype", kOid,
               [](Relation r) { return r->has_row_type() ? shown_oid(row_type_of(r->oid)) : 0; })
       .columns({"reloftype", "reltablespace", "reltoastrelid", "relfrozenxid", "relminmxid"}, kOid, 0)
-      .columns({"relisshared", "relrowsecurity", "relforcerowsecurity"}, kBool, false)
+      .column("relisshared", kBool, false)
+      .column("relrowsecurity", kBool, has_row_security)
+      .column("relforcerowsecurity", kBool,
+              [](Relation r) { return r->kind == 'r' && r->table->row_security.forced; })
       .column("relhassubclass", kBool,
               [](Relation r, const Reader& reader) { return !partitions_of(reader.catalog, *r).empty(); })
       .column("relispartition", kBool, [](Relation r) { return parent_of(*r) != 0; })
       .column("relispopulated", kBool,
               [](Relation r) { return !is_materialized(r) || !r->table->unpopulated; })
-      .column("reloptions", array_of(kText), Value())
+      .column("reloptions", array_of(kText), options_of)
       .column("relpartbound", kText,
               [](Relation r) { return only_if(r->kind == 'r' && parent_of(*r) != 0, kPartitionBound); })
       .build();
@@ -156,7 +178,8 @@ SystemView pg_attribute() {
       .column("attinhcount", kInt2, inherited)
       .column("atthasmissing", kBool, false)
       .column("attstattarget", kInt2, Value())
-      .columns({"attacl", "attoptions", "attfdwoptions", "attmissingval"}, array_of(kText), Value())
+      .column("attacl", array_of(kText), granted_on_column)
+      .columns({"attoptions", "attfdwoptions", "attmissingval"}, array_of(kText), Value())
       .build();
 }
 
@@ -325,7 +348,7 @@ SystemView pg_tables() {
       .column("hasindexes", kBool, has_indexes)
       .column("hasrules", kBool, false)
       .column("hastriggers", kBool, has_triggers)
-      .column("rowsecurity", kBool, false)
+      .column("rowsecurity", kBool, has_row_security)
       .build();
 }
 

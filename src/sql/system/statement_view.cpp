@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "sql/catalog/roles.h"
 #include "sql/exec/runtime.h"
 #include "sql/exec/statement_totals.h"
 #include "sql/expr/function.h"
@@ -27,7 +28,7 @@ std::vector<Shown> list_statements(const Catalog& catalog, Environment& environm
   const StoredRole& reader = runtime.role(catalog);
   std::vector<Shown> all;
   for (StatementTotals::Entry& entry : runtime.services.totals->list()) {
-    const bool is_open = reader.superuser || reader.oid == entry.key.second;
+    const bool is_open = reader.acts_for(kReadAllStatsRole) || reader.oid == entry.key.second;
     all.push_back({std::move(entry), is_open});
   }
   return all;

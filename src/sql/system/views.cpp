@@ -1,6 +1,7 @@
 #include "sql/system/views.h"
 
 #include "sql/system/partition_views.h"
+#include "sql/system/policy_views.h"
 #include "sql/system/publication_views.h"
 #include "sql/system/statement_view.h"
 #include "sql/system/subscription_views.h"
@@ -92,6 +93,7 @@ std::span<const SystemView> system_views() {
     add_publication_views(all);
     add_subscription_views(all);
     add_trigger_views(all);
+    add_policy_views(all);
     add_partition_views(all);
     add_dependency_views(all);
     add_session_views(all);

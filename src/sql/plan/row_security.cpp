@@ -1,0 +1,168 @@
+#include "sql/plan/row_security.h"
+
+#include "sql/catalog/policies.h"
+#include "sql/plan/effects.h"
+#include "sql/plan/restrictions.h"
+#include "sql/plan/view_text.h"
+
+namespace tideline::sql {
+namespace {
+
+using Command = Policy::Command;
+
+// A bound condition, and the name of its policy if that is restrictive.
+using NamedCondition = std::pair<ExprPtr, std::string>;
+
+// It must last as long as the plan, since its subqueries may be bound again.
+struct ParsedCondition {
+  View stored;
+  std::shared_ptr<const BoundView> bound;
+};
+
+std::vector<const RowSecurity*> security_for(const Planning& planning, const Table& table) {
+  if (planning.defines_view) return {};
+  Runtime& runtime = planning.execution.runtime();
+  std::vector<const RowSecurity*> all = runtime.row_security_of(*planning.execution.catalog, table);
+  // A subscription that skipped the rows which it cannot see would differ from its publisher unnoticed.
+  if (all.empty() || (runtime.settings.effects().row_security && !runtime.is_replica())) return all;
+  throw SqlError(sqlstate::kInsufficientPrivilege,
+                 "query would be affected by row-level security policy for table \"{}\"", table.name);
+}
+
+bool has_subquery(const BoundView& condition) {
+  bool found = false;
+  for_each_node(condition.script->statements()[0]->base,
+                [&](const Node& node) { found = found || NODE_IS(node, SUB_LINK); });
+  return found;
+}
+
+// The policy is the newest, and the snapshot may be older.
+void require_usable(const View& condition, const Table& table, const Execution& execution) {
+  const bool in_past = execution.runtime().mode.in_past();
+  const auto consults_others = [&](const Mention& mention) {
+    return &mention != condition.mentions.data() &&
+           (mention.kind == Mention::Kind::kRelation || mention.kind == Mention::Kind::kRoutine);
+  };
+  // A list of members would be read as it was, and give back what has been taken away since.
+  if (find_missing_need(condition, *execution.catalog).empty() &&
+      (!in_past || std::ranges::none_of(condition.mentions, consults_others)))
+    return;
+  if (!in_past) throw changed_definition(table);
+  throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for table {}", table.name)
+      .with_detail("Its policy reads a table, calls a function, or uses what did not exist at that moment.");
+}
+
+ExprPtr bind_policy(QueryScope& scope, Relation& relation, ByteView stored) try {
+  Execution& execution = scope.planning.execution;
+  const Table& table = *relation.table;
+  const auto parsed = std::make_shared<ParsedCondition>(condition_in(stored));
+  require_usable(parsed->stored, table, execution);
+  parsed->bound = parse_view(parsed->stored, execution.runtime(), execution.memory());
+  execution.views.emplace_back(parsed, parsed->bound.get());
+
+  std::vector<Oid> policed = scope.planning.policed;
+  if (has_subquery(*parsed->bound) && std::ranges::count(policed, table.oid) > 0) {
+    throw SqlError(sqlstate::kInvalidObjectDefinition,
+                   "infinite recursion detected in policy for relation \"{}\"", table.name);
+  }
+  policed.push_back(table.oid);
+  const Override inside(scope.planning.policed, std::move(policed));
+  const Override own_name(relation.name, relation.name);
+  const std::vector<OutputColumn> own_columns = relation.columns;
+  name_as_mentioned(relation, parsed->stored.mentions[0], *execution.catalog);
+  ExprPtr bound = scope.bind_apart(*parsed->bound->script->statements()[0]->select_stmt->where_clause,
+                                   relation, *parsed->bound);
+  std::ranges::copy(own_columns, relation.columns.begin());
+  return bound;
+} catch (SqlError& error) {
+  error.location = -1;  // It is not in the client's text.
+  throw;
+}
+
+// All must hold: first one for the permissive policies together, and then one for each restrictive policy.
+std::vector<NamedCondition> bind_policies(QueryScope& scope, Relation& relation, Command command,
+                                          CheckedRow row) {
+  const Execution& execution = scope.planning.execution;
+  std::vector<NamedCondition> all;
+  for (const RowSecurity* security : security_for(scope.planning, *relation.table)) {
+    const StoredRole& role = execution.runtime().role(*execution.catalog);
+    const auto names_role = [&](Oid named) { return named == kEveryRole || role.inherits_from(named); };
+    const auto bind_those = [&](bool permissive, const auto& take) {
+      for (const Policy& policy : security->policies) {
+        const Bytes& stored = row == CheckedRow::kNew && !policy.check.empty() ? policy.check : policy.filter;
+        if (policy.permissive == permissive && !stored.empty() &&
+            (policy.command == command || policy.command == Command::kAll) &&
+            std::ranges::any_of(policy.roles, names_role))
+          take(bind_policy(scope, relation, stored), policy.name);
+      }
+    };
+    std::vector<ExprPtr> any;
+    bind_those(true, [&](ExprPtr bound, const std::string& /*name*/) { any.push_back(std::move(bound)); });
+    if (any.empty()) return {{make_constant(TypeId::kBool, Value::boolean(false)), ""}};
+    all.emplace_back(any.size() == 1 ? any[0] : make_or(std::move(any)), "");
+    bind_those(false,
+               [&](ExprPtr bound, const std::string& name) { all.emplace_back(std::move(bound), name); });
+  }
+  return all;
+}
+
+}  // namespace
+
+bool is_policed(const Planning& planning, const Table& table) {
+  return !security_for(planning, table).empty();
+}
+
+void add_guards(QueryScope& scope, Relation& relation, Command command) {
+  for (const auto& [condition, name] : bind_policies(scope, relation, command, CheckedRow::kExisting)) {
+    const auto is_it = [&bound = condition](const ExprPtr& guard) { return same_expr(*guard, *bound); };
+    if (std::ranges::none_of(relation.guards, is_it)) relation.guards.push_back(condition);
+  }
+}
+
+ExprPtr guarded_filter(const QueryScope& scope, RelationSet relations, std::vector<ExprPtr> terms) {
+  std::vector<ExprPtr> all;
+  for (const Relation& relation : scope.relations) {
+    if ((relation.bit & relations) == 0) continue;
+    for (const ExprPtr& guard : relation.guards) all.push_back(scope.fold(guard));
+  }
+  std::ranges::move(with_effects_postponed(scope.planning.execution, std::move(terms)),
+                    std::back_inserter(all));
+  return all_of(std::move(all));
+}
+
+RowCheck plan_row_check(QueryScope& scope, const Table& table, Command command, bool reads, CheckedRow row) {
+  if (!is_policed(scope.planning, table)) return {};
+  Relation& checked = scope.add_table(table, "*checked*");
+  std::vector<NamedCondition> conditions = bind_policies(scope, checked, command, row);
+  if (reads) {
+    std::ranges::move(bind_policies(scope, checked, Command::kSelect, CheckedRow::kExisting),
+                      std::back_inserter(conditions));
+  }
+  if (table.is_partitioned() && checked.used[table.columns.size()])
+    throw unsupported("writing under a policy that reads tableoid");
+  for (auto& [condition, name] : conditions) condition = scope.fold(condition);
+  return [&slots = scope.slots(), &table, first = checked.first, row,
+          conditions = std::move(conditions)](const Value* values) {
+    std::copy_n(values, table.columns.size(), slots.from(first));
+    for (const auto& [condition, name] : conditions) {
+      if (slots.passes(condition)) continue;
+      throw SqlError(sqlstate::kInsufficientPrivilege,
+                     "new row violates row-level security policy{}{} for table \"{}\"",
+                     name.empty() ? "" : fmt::format(" \"{}\"", name),
+                     row == CheckedRow::kExisting ? " (USING expression)" : "", table.name);
+    }
+  };
+}
+
+bool is_leakproof(const Expr& term) {
+  using enum ExprKind;
+  const auto is_own_column = [](const Expr& node) { return node.kind == kColumn && node.levels_up == 0; };
+  const Expr& plain = without_relabelling(term);
+  if (is_own_column(plain)) return true;
+  if (!any_node(plain, is_own_column)) return plain.volatility != Volatility::kVolatile;
+  constexpr std::array kHarmless{kCompare, kAny, kAll, kAnd, kOr, kNot, kIsNull, kIsNotNull, kIsDistinct};
+  return std::ranges::count(kHarmless, plain.kind) > 0 &&
+         std::ranges::all_of(plain.args, [](const ExprPtr& arg) { return is_leakproof(*arg); });
+}
+
+}  // namespace tideline::sql
