@@ -25,4 +25,4 @@ A process that runs but does not lead passes, unless `--also` gives that shard's
 | **Trust both, use the new, drop the old** | 3 | Chosen |
 
 A round that is installed before the last has reached every node cuts the shard apart. So each round first asks every node which certificates it and its etcd have loaded.
-Nodes already knew when those end, and that tells the rounds apart. Clients cannot be asked.
+Nodes already knew when those end, and that tells the rounds apart. Clients and gateways cannot be asked.

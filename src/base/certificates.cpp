@@ -141,6 +141,24 @@ Result<Identity> issue_certificate(const Identity& authority, const std::string&
   return draft.sign(issuer.get(), issuer_key.get());
 }
 
+Result<Identity> reissue_with_new_key(const Identity& authority, const std::string& certificate) {
+  const auto [issuer, issuer_key] = TRY(open_authority(authority));
+  const Certificate old = next_certificate(memory_of(certificate));
+  TRY(require(old != nullptr, "read the certificate"));
+  const Draft draft;
+  X509* made = draft.certificate.get();
+  TRY(draft.describe("unnamed"));
+  TRY(require(X509_set_subject_name(made, X509_get_subject_name(old.get())) == 1,
+              "copy a certificate's name"));
+  for (const int kind : {NID_basic_constraints, NID_key_usage, NID_ext_key_usage, NID_subject_alt_name}) {
+    X509_EXTENSION* extension = X509_get_ext(old.get(), X509_get_ext_by_NID(old.get(), kind, -1));
+    TRY(require(extension != nullptr && X509_add_ext(made, extension, -1) == 1,
+                "copy the hosts and uses of a certificate that `init` did not make"));
+  }
+  TRY(draft.extend(issuer.get(), NID_authority_key_identifier, "keyid"));
+  return draft.sign(issuer.get(), issuer_key.get());
+}
+
 Result<std::string> renew_certificate(const Identity& authority, const std::string& certificate) {
   const auto [issuer, issuer_key] = TRY(open_authority(authority));
   const Certificate renewed = next_certificate(memory_of(certificate));
@@ -183,7 +201,10 @@ Result<> check_client_certificate(const std::string& chain, const std::string& k
       PEM_read_bio_PrivateKey(memory_of(key).get(), nullptr, nullptr, nullptr));
   TRY(require(own != nullptr && X509_check_private_key(leaf.get(), own.get()) == 1,
               "match the certificate with its key"));
-  if (X509_check_purpose(leaf.get(), X509_PURPOSE_SSL_CLIENT, 0) != 1)
+  // etcd accepts the usage "any", which OpenSSL does not.
+  if (X509_check_purpose(leaf.get(), X509_PURPOSE_SSL_CLIENT, 0) != 1 &&
+      !((X509_get_extension_flags(leaf.get()) & EXFLAG_XKUSAGE) != 0 &&
+        (X509_get_extended_key_usage(leaf.get()) & XKU_ANYEKU) != 0))
     return fail(ErrorCode::kInvalid,
                 "the certificate is not for clients; it needs the extended key usage clientAuth");
   if (X509_cmp_timeframe(nullptr, X509_get0_notBefore(leaf.get()), X509_get0_notAfter(leaf.get())) != 0)

@@ -28,6 +28,10 @@ enum class CertificateUse : bool { kServerAndClient, kServerOnly };
 [[nodiscard]] Result<std::string> renew_certificate(const Identity& authority,
                                                     const std::string& certificate);
 
+// A new key, certified for the same name, hosts and use as `certificate`, whoever issued that.
+[[nodiscard]] Result<Identity> reissue_with_new_key(const Identity& authority,
+                                                    const std::string& certificate);
+
 // Whether a peer that trusts `authorities` would accept `chain` from `host` now. Both are in PEM.
 [[nodiscard]] Result<> check_certificate(const std::string& chain, const std::string& authorities,
                                          const std::string& host);

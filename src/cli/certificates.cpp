@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.h"
-#include "cli/shard_kit.h"
+#include "cli/key_change.h"
 
 namespace tideline::cli {
 namespace {
@@ -41,8 +41,40 @@ Result<> certify_gateway(const GatewayPlan& plan) {
   return {};
 }
 
-Result<> renew(const ShardChoice& choice) {
-  const ShardKit kit = TRY(kit_with_authority(choice));
+struct Renewal {
+  ShardChoice shard;
+  bool new_keys = false;
+};
+
+void print_steps(const ShardKit& kit, KeyChange::Round round) {
+  using enum KeyChange::Round;
+  constexpr std::array kOutcomes{"a new authority is trusted beside the old one",
+                                 "every node, every gateway and the operator have a new key",
+                                 "the old authority and its keys are no longer trusted"};
+  fmt::print(
+      "Round {} of 3: {}.\n\n"
+      "1. On one node at a time, copy {}/{{ca.crt,tls.crt,tls.key}} to /etc/tideline/secrets/ and run:\n"
+      "   systemctl reload tideline; systemctl try-restart tideline-etcd\n"
+      "2. Copy the same three files of each gateway, if any, and run: systemctl reload tideline-gateway\n"
+      "3. Give clients and Prometheus the new {}\n{}",
+      std::to_underlying(round), kOutcomes.at(std::to_underlying(round) - 1),
+      (kit.node_folder("NODE") / kSecretsFolder).string(),
+      (kit.shard_file().parent_path() / kSecretsFolder / "ca.crt").string(),
+      round == kDropOld ? ""
+                        : "4. Run this command again. It checks the nodes, but not gateways or clients.\n");
+}
+
+Result<> renew(const Renewal& renewal) {
+  const ShardKit kit = TRY(kit_with_authority(renewal.shard));
+  const KeyChange change(kit);
+  const KeyChange::Round round = TRY(change.due());
+  if (renewal.new_keys) {
+    TRY(change.write(round));
+    print_steps(kit, round);
+    return {};
+  }
+  if (round != KeyChange::Round::kTrustBoth)
+    return fail(ErrorCode::kConflict, "the keys are being replaced; finish that with --new-keys");
   const Names nodes = TRY(kit.renew_certificates());
   fmt::print(
       "Renewed the authority and the certificates of {} for ten years. Old and new ones accept each "
@@ -59,7 +91,7 @@ Result<> renew(const ShardChoice& choice) {
 }  // namespace
 
 void add_certificate_commands(Command program) {
-  auto& shard = program.flags<ShardChoice>();
+  auto& renewal = program.flags<Renewal>();
   auto& plan = program.flags<GatewayPlan>();
   Command certificates = program.add("certificates", "Look after the certificates that `init` made");
   certificates
@@ -74,8 +106,9 @@ void add_certificate_commands(Command program) {
   certificates
       .add("renew", "Renew them all in the folder that `init` wrote, for copying to the nodes",
            {"tideline certificates renew --config ledger-01/shard.toml"})
-      .option("--config FILE", shard.config, "That folder's shard.toml")
-      .run([&shard] { return renew(shard); });
+      .option("--config FILE", renewal.shard.config, "That folder's shard.toml")
+      .flag("--new-keys", renewal.new_keys, "Replace the authority and every key too. It takes three rounds")
+      .run([&renewal] { return renew(renewal); });
 }
 
 }  // namespace tideline::cli

@@ -204,24 +204,33 @@ Result<Names> ShardKit::renew_certificates() const {
   const Identity authority = TRY(read_identity(dir_ / secret_path("ca")));
   const std::string renewed_authority = TRY(renew_certificate(authority, authority.certificate));
   std::map<Path, std::string> files;
-  const auto renew_in = [&](const Path& folder) -> Result<> {
-    const Path own = folder / secret_path("tls.crt");
+  const std::vector<Path> folders = TRY(secrets_folders());
+  for (const Path& folder : folders) {
+    const Path own = folder / "tls.crt";
     const auto renewed = renew_certificate(authority, TRY(read_file(own)));
     if (!renewed) return fail(renewed.error().context(own.string()));
     files[own] = *renewed;
-    files[folder / secret_path("ca.crt")] = renewed_authority;
-    return {};
-  };
+    files[folder / "ca.crt"] = renewed_authority;
+  }
+  for (const auto& [path, text] : files) TRY(replace_file(path, text));
+  return node_names();
+}
+
+Result<Names> ShardKit::node_names() const {
   Names nodes = TRY(list_directory(node_folder("")));
   std::erase_if(nodes, [&](const std::string& name) { return !path_exists(node_folder(name) / kNodeFile); });
-  for (const std::string& name : nodes) TRY(renew_in(node_folder(name)));
+  return nodes;
+}
+
+Result<std::vector<Path>> ShardKit::secrets_folders() const {
+  std::vector<Path> folders;
+  for (const std::string& name : TRY(node_names())) folders.push_back(node_folder(name) / kSecretsFolder);
   for (const std::string& name : list_directory(dir_ / kGatewaysFolder).value_or(Names{})) {
     if (path_exists(dir_ / kGatewaysFolder / name / kGatewayFile))
-      TRY(renew_in(dir_ / kGatewaysFolder / name));
+      folders.push_back(dir_ / kGatewaysFolder / name / kSecretsFolder);
   }
-  TRY(renew_in(dir_));
-  for (const auto& [path, text] : files) TRY(replace_file(path, text));
-  return nodes;
+  folders.push_back(dir_ / kSecretsFolder);
+  return folders;
 }
 
 Result<std::vector<Member>> ShardKit::founders() const {

@@ -41,6 +41,8 @@ class ShardKit {
                                            const Address& listen) const;
   // Those of the authority, the operator, each gateway, and each node, whose names it gives. No key changes.
   [[nodiscard]] Result<Names> renew_certificates() const;
+  // Each node's, each gateway's, and last the operator's.
+  [[nodiscard]] Result<std::vector<Path>> secrets_folders() const;
 
   // The nodes that the shard starts with. kNotFound once forget_founders() has said that etcd has them.
   [[nodiscard]] Result<std::vector<Member>> founders() const;
@@ -54,6 +56,8 @@ class ShardKit {
   [[nodiscard]] Path node_folder(const std::string& name) const { return dir_ / "nodes" / name; }
 
  private:
+  [[nodiscard]] Result<Names> node_names() const;
+
   Path dir_;
 };
 

@@ -1,5 +1,6 @@
 """Changing a credential stops neither payments nor failover, and a refused file is used nowhere."""
 
+import json
 import secrets
 import shutil
 import signal
@@ -9,7 +10,9 @@ import subprocess
 import urllib.error
 
 import pytest
-from harness import eventually, tideline
+from harness import Payments, eventually, tideline
+
+NODES = ("n1", "n2", "n3")
 
 
 def takes_reload(machines, node):
@@ -65,6 +68,8 @@ def test_a_member_of_etcd_shows_only_certificates_that_its_node_took(machines):
     issue(machines, "serverAuth,clientAuth")
     assert takes_reload(machines, "n3")
     assert shown() == (installed / "tls.crt").read_text()
+    issue(machines, "serverAuth,anyExtendedKeyUsage")
+    assert takes_reload(machines, "n3")
 
 
 def test_a_new_monitor_token_does_not_fail_a_proxys_health_checks(machines):
@@ -74,3 +79,49 @@ def test_a_new_monitor_token_does_not_fail_a_proxys_health_checks(machines):
         assert machines.get("n1", "/health/alive")
         with pytest.raises(urllib.error.HTTPError, match="401"):
             machines.get("n1", "/metrics")
+
+
+def test_every_key_is_replaced_under_load(machines, folder):
+    def keys():
+        return {path.read_text() for path in machines.kit.rglob("*.key")}
+
+    def install(node):
+        for name in ("ca.crt", "tls.crt", "tls.key"):
+            shutil.copy(
+                machines.kit / "nodes" / node / "secrets" / name, machines.home / node / "etc/secrets"
+            )
+        machines.processes[node, "serve"].send_signal(signal.SIGHUP)
+        machines.processes[node, "serve-etcd"].kill()
+        machines.processes[node, "serve-etcd"].wait()
+        machines.start(node, "serve-etcd")
+        eventually("its etcd serves", lambda: machines.etcd_value(node, "shards"))
+
+    machines.run("certificates", "gateway", "app1")
+    old_keys, old_kit = keys(), shutil.copytree(machines.kit, folder / "old-kit")
+    renew = ("certificates", "renew", "--new-keys")
+    machines.sql(Payments.TABLE)
+    with Payments(machines.conninfo()) as payments:
+        for number in (1, 2, 3):
+            said = eventually("the next round", lambda: machines.run(*renew, check=False).stdout)
+            assert f"Round {number} of 3" in said
+            for node in NODES:
+                assert number == 3 or machines.refusal(*renew)
+                install(node)
+            assert number == 3 or "--new-keys" in machines.refusal("certificates", "renew")
+            payments.await_more()
+        eventually(
+            "all reach etcd", lambda: all(n.get("etcd_error", 1) is None for n in machines.status()["nodes"])
+        )
+        machines.run("switchover")
+        payments.await_more()
+    payments.check(machines.conninfo())
+    assert len(keys()) == len(old_keys) and not keys() & old_keys
+    served = ssl.get_server_certificate(("127.0.0.1", machines.port("n1") + 2))
+    assert served == (machines.kit / "nodes/n1/secrets/tls.crt").read_text()
+    shutil.copy(machines.kit / "secrets/ca.crt", old_kit / "secrets")
+    assert json.loads(tideline("status", "--json", "--config", old_kit / "shard.toml").stdout)["etcd_error"]
+    gateway = machines.kit / "gateways/app1/secrets"
+    verify = ["openssl", "verify", "-CAfile", gateway / "ca.crt", "-purpose"]
+    assert subprocess.run([*verify, "sslserver", gateway / "tls.crt"], check=False).returncode == 0
+    assert subprocess.run([*verify, "sslclient", gateway / "tls.crt"], check=False).returncode != 0
+    machines.run("certificates", "renew")

@@ -129,6 +129,12 @@ Json last_repo_of(const NodeStatus& status) {
   return {{"url", place->url}, {"s3_endpoint", place->s3_endpoint}};
 }
 
+Json certificate_ends_of(const NodeStatus& status) {
+  Json ends = Json::object();
+  for (const auto& [setting, end] : status.certificate_ends) ends[setting] = format_time(end);
+  return ends;
+}
+
 }  // namespace
 
 Json json_of(const Rejoin& rejoin) {
@@ -231,6 +237,7 @@ Json json_of(const NodeStatus& status) {
       {"repo_losses", status.repository ? json_of(status.repository->losses) : Json()},
       {"etcd_error", text_or_null(status.etcd_error)},
       {"etcd_troubles", status.etcd_troubles},
+      {"certificate_ends", certificate_ends_of(status)},
       {"refusing_writes", text_or_null(status.refusing_writes)},
       {"writes_wait_for", status.flow_limit ? Json(status.flow_limit->describe()) : Json()},
       {"disk_free_bytes", status.disk_free_bytes},

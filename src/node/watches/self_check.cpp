@@ -89,7 +89,7 @@ void SelfCheck::note_certificates(const Config& config) {
 void SelfCheck::describe(NodeStatus& status) const {
   const std::scoped_lock lock(mutex_);
   status.certificate_ends = certificate_ends_;
-  if (etcd_authority_end_) status.certificate_ends["authority in the running etcd"] = *etcd_authority_end_;
+  if (etcd_authority_end_) status.certificate_ends[kAuthorityInEtcd] = *etcd_authority_end_;
   status.rehearsal = rehearsal_;
   status.cut_off = status.following.empty() && now() - in_touch_at_ > kLongestCutOff;
   status.unusable_file = unusable_file_;

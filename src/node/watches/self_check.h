@@ -9,6 +9,9 @@
 
 namespace tideline {
 
+// Among NodeStatus::certificate_ends.
+inline constexpr const char* kAuthorityInEtcd = "authority in the running etcd";
+
 // Watches what a node needs only later: the rights to its files, certificates that last, and peers that
 // would let it take over. Thread-safe.
 class SelfCheck {
