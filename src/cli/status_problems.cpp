@@ -16,6 +16,7 @@ namespace {
 constexpr double kStalledSeconds = 5;
 constexpr double kLateArchiveSeconds = 60;
 constexpr double kNearlyFullSeconds = 3600;
+constexpr std::uint64_t kLogWorthReleasing = kMiB;
 
 std::string text_at(const NodeView& node, const char* field) {
   const Json value = node.status.value(field, Json());  // An older node gives fewer.
@@ -41,6 +42,8 @@ std::string pinned_log(const Survey& survey, const std::string& name) {
   if (primary == nullptr) return "";
   for (const Json& hold : primary->status.at("log").at("held_by")) {
     if (!hold.at("holder").get<std::string>().ends_with(" " + name)) continue;
+    if (hold.at("bytes") < kLogWorthReleasing)
+      return fmt::format(" It holds only {} of log.", format_size(hold.at("bytes")));
     const double left = seconds_left(std::ranges::min(survey.nodes, {}, seconds_left));
     return fmt::format(" It holds {} of log, {}.", format_size(hold.at("bytes")),
                        std::isinf(left) ? "which is not growing now"
@@ -63,10 +66,17 @@ void add_space_problem(std::vector<std::string>& problems, const Survey& survey)
   const auto first = std::ranges::min_element(survey.nodes, {}, seconds_left);
   if (first == survey.nodes.end() || seconds_left(*first) >= kNearlyFullSeconds) return;
   const Json& holds = first->status.at("log").at("held_by");
+  if (holds.empty() || holds.front().at("bytes") < kLogWorthReleasing) {
+    problems.push_back(
+        fmt::format("At the present rate {} is full in {}. Nobody holds its log back, so look at its pages, "
+                    "and at what else writes to its disk.",
+                    first->member.name, seconds_text(seconds_left(*first))));
+    return;
+  }
   problems.push_back(fmt::format("At the present rate {} is full in {}. It keeps {} of log, for {}.",
                                  first->member.name, seconds_text(seconds_left(*first)),
                                  format_size(first->status.at("log").at("bytes")),
-                                 holds.empty() ? "nobody" : holds.front().at("holder").get<std::string>()));
+                                 holds.front().at("holder").get<std::string>()));
 }
 
 void add_node_problems(std::vector<std::string>& problems, const Survey& survey, const NodeView& node) {

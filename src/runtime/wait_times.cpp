@@ -47,11 +47,16 @@ std::optional<Wait> TaskWaits::current() const {
   return awaited_.load(std::memory_order_relaxed);
 }
 
+void TaskWaits::add_lock_wait(Duration time) {
+  if (TaskWaits* own = Strand::current().waits.get()) own->so_far_.for_locks += time;
+}
+
 void TaskWaits::resumed(Instant time) {
   const Instant since = in_line_since_.load(std::memory_order_relaxed);
   in_line_since_.store(kNever, std::memory_order_relaxed);
   if (since >= time) return;
   in_line_ += time - since;
+  so_far_.by_kind[std::to_underlying(Wait::kWorker)] = in_line_;
   add_waited(Wait::kWorker, time - since);
 }
 
@@ -65,7 +70,9 @@ Waiting::Waiting(Wait wait, int weight) : task_(Strand::current().waits.get()), 
 Waiting::~Waiting() {
   if (task_ == nullptr) return;
   task_->awaited_.store(std::nullopt, std::memory_order_relaxed);
-  add_waited(wait_, weight_ * (now() - task_->in_line_ - began_));
+  const Duration time = now() - task_->in_line_ - began_;
+  task_->so_far_.by_kind[std::to_underlying(wait_)] += time;
+  add_waited(wait_, weight_ * time);
 }
 
 }  // namespace tideline

@@ -28,6 +28,11 @@ inline constexpr std::array kWaits{Wait::kRead,  Wait::kFrame,   Wait::kWorker,
 // No moment counts for two kinds.
 [[nodiscard]] Duration total_waited(Wait wait);
 
+struct TimeWaited {
+  std::array<Duration, kWaits.size()> by_kind{};
+  Duration for_locks{};
+};
+
 // The waits of one task. Only tasks that have one count in the totals.
 class TaskWaits {
  public:
@@ -35,6 +40,10 @@ class TaskWaits {
 
   // For any thread.
   [[nodiscard]] std::optional<Wait> current() const;
+
+  // For the task itself.
+  [[nodiscard]] const TimeWaited& so_far() const { return so_far_; }
+  static void add_lock_wait(Duration time);
 
   // For the task's worker.
   void lined_up(Instant time) { in_line_since_.store(time, std::memory_order_relaxed); }
@@ -46,6 +55,7 @@ class TaskWaits {
   std::atomic<std::optional<Wait>> awaited_;
   std::atomic<Instant> in_line_since_ = kNever;
   Duration in_line_{};
+  TimeWaited so_far_;
 };
 
 // This task waits while one lives. An inner one has no effect.

@@ -174,6 +174,9 @@ class SqlEngine final : public Engine {
 
   [[nodiscard]] ReplicationSlots* slots() const override { return options_.slots; }
   [[nodiscard]] Subscriber* subscriber() const override { return options_.subscriber; }
+  [[nodiscard]] std::vector<StandbyInfo> standbys() const override {
+    return options_.standbys ? options_.standbys() : std::vector<StandbyInfo>();
+  }
   [[nodiscard]] Tickets* tickets() override { return &tickets_; }
   Result<CatalogPtr> saved_catalog(Duration patience) override { return newest_catalog(patience); }
 

@@ -51,8 +51,7 @@ std::string any_text(const Definition& /*setting*/, std::string_view text) { ret
 
 std::string short_text(const Definition& /*setting*/, std::string_view text) {
   std::string clean(text.substr(0, kMaxNameBytes));
-  std::ranges::replace_if(
-      clean, [](char c) { return c < ' ' || c > '~'; }, '?');
+  std::ranges::replace_if(clean, [](char c) { return c < ' ' || c > '~'; }, '?');
   return clean;
 }
 
@@ -183,6 +182,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"server_version", "18.0 (Tideline)", nullptr, true},
     {"server_version_num", "180000", nullptr},
     {"session_authorization", "", nullptr, true},
+    {"pg_stat_statements.track", "top", choice, false, "top,all"},
     {"plpgsql.variable_conflict", "error", choice, false, "error, use_variable, use_column"},
     {"session_replication_role", "origin", fixed},
     {"standard_conforming_strings", "on", fixed, true, kTrue},
@@ -545,6 +545,7 @@ void Settings::derive_effects() {
   const auto& [dates, is_given, no_role] =
       std::ranges::find(entries_, "DateStyle", &Entry::name)->values.current;
   format_.date_order_is_chosen = is_given;
+  effects_.counts_nested_statements = value_of("pg_stat_statements.track") == "all";
   effects_.avoids_whole_tables = value_of("enable_seqscan") == "off";
   const std::string binding =
       std::to_string(private_mark_) + ' ' +

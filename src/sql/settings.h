@@ -42,6 +42,7 @@ class Settings {
     bool wants_notices = true;
     bool wants_warnings = true;
     bool is_replica = false;
+    bool counts_nested_statements = false;
     bool row_security = true;               // Off, a statement that a policy would limit fails.
     std::uint32_t role = 0;                 // By SET ROLE. Zero for none.
     std::optional<bool> prefers_variables;  // To columns of the same name.

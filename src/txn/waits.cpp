@@ -6,6 +6,7 @@
 
 #include "runtime/backoff.h"
 #include "runtime/sync.h"
+#include "runtime/wait_times.h"
 
 namespace tideline::txn {
 namespace {
@@ -56,7 +57,9 @@ Result<> Waits::sleep_until(std::unique_lock<Mutex>& lock, Waiter& waiter, const
       next_check = now() + std::max(interval.next(), std::min(2 * if_all_search, kLongestRespite));
     }
     if (now() >= gives_up) return fail(ErrorCode::kLockTimeout, "canceling statement due to lock timeout");
+    const Instant slept_at = now();
     waiter.wake.wait_until(lock, std::min({next_check, gives_up, waiter.limits.deadline, waiter.alarm}));
+    TaskWaits::add_lock_wait(now() - slept_at);
     overdue = std::exchange(waiter.asked_to_search, false) || now() >= next_check;
     if (!overdue) {
       ++waiter.wakings;

@@ -43,7 +43,7 @@ def test_psql_describes_a_schema_as_it_does_on_postgres(tools, lone_node, postgr
     for conninfo in (postgres, ours):
         psql(tools, conninfo, file=LEDGER)
     assert psql(tools, ours, *DESCRIPTIONS) == psql(tools, postgres, *DESCRIPTIONS)
-    for listing in (r"\dt", r"\di", r"\ds", r"\d"):
+    for listing in (r"\dt", r"\di", r"\ds", r"\d", r"\dt+", r"\di+"):
         owned_by = [psql(tools, conninfo, r"\a", listing).splitlines() for conninfo in (ours, postgres)]
         without_owner = [[line.split("|")[:3] for line in lines] for lines in owned_by]
         assert without_owner[0] == without_owner[1]

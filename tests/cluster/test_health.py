@@ -174,6 +174,22 @@ def test_an_alarm_that_etcd_shows_only_to_root(new_shard, watch, folder, spawn):
         gateway.shutdown()
 
 
+def test_an_absent_standby_that_holds_little_log_is_not_blamed_for_the_disk(new_shard):
+    shard = new_shard().up()
+    shard.kill("n3")
+    eventually("it is said", lambda: "It holds only" in shard.run("status", check=False).stdout)
+
+
+def test_pg_stat_replication_lists_the_connected_standbys(new_shard):
+    shard = new_shard().up()
+    [(position,)] = shard.sql("SELECT pg_current_wal_lsn()::text")
+    listing = f"""SELECT application_name FROM pg_stat_replication
+        WHERE state = 'streaming' AND replay_lsn >= '{position}' ORDER BY 1"""
+    eventually("both are current", lambda: shard.sql(listing) == [("n2",), ("n3",)])
+    shard.kill("n3")
+    eventually("one is left", lambda: shard.sql(listing) == [("n2",)])
+
+
 def test_an_absent_standby_is_named_with_the_time_left(new_shard, watch):
     shard = new_shard().up(settings=["log_limit=64MiB", "redo_time=200ms"])
     monitor = watch(shard)

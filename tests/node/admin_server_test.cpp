@@ -29,9 +29,7 @@ class AdminServerTest : public testing::Test {
           endless_stopped_.count_down();
           return Json();
         },
-        [] {
-          return Progress{"working", 1, 2};
-        }};
+        [] { return Progress{"working", 1, 2}; }};
     routes.pages["/metrics"] = [] { return Page{.body = "figures"}; };
     server_ = Server::start({.listen = {"127.0.0.1", 0}, .admin_token = "admin", .monitor_token = "monitor"},
                             routes)

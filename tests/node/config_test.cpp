@@ -57,6 +57,8 @@ TEST_F(ConfigTest, SecretsMustBePrivateAndPresent) {
   EXPECT_THAT(refusal("admin_token_file = 'token'"), HasSubstr("chmod 600"));
   write("empty", "\n");
   EXPECT_THAT(refusal("admin_token_file = 'empty'"), HasSubstr("is empty"));
+  write("wide", std::string("p\0w\0", 4));
+  EXPECT_THAT(refusal("superuser_password_file = 'wide'"), HasSubstr("UTF-8"));
 }
 
 TEST_F(ConfigTest, NothingLeavesLoopbackWithoutTls) {

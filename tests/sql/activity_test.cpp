@@ -79,6 +79,19 @@ TEST(SlowLog, NamesSlowStatementsWhetherOrNotTheyFail) {
   EXPECT_THAT(log, HasSubstr("of admin, 57014: SELECT pg_sleep(?)"));
 }
 
+TEST(SlowLog, SaysWhatAStatementWaitedFor) {
+  TestNode node({.slow_statement_time = 30ms});
+  node.lead();
+  TestSession holder(node);
+  TestSession waiter(node);
+  holder("CREATE TABLE t (n int)");
+  holder("BEGIN; LOCK t");
+  waiter("SET lock_timeout = 40");
+  testing::internal::CaptureStderr();
+  EXPECT_EQ(waiter("TABLE t"), "55P03");
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr(" ms (waited: lock "));
+}
+
 TEST(SlowLog, LeavesOutLiterals) {
   EXPECT_EQ(
       without_literals(

@@ -36,6 +36,15 @@ TEST_F(StatementTotalsTest, ARoleSeesOnlyItsOwnTexts) {
   expect({{"SELECT query FROM pg_stat_statements WHERE query ~ 'clerk'", "CREATE USER clerk PASSWORD $1"}});
 }
 
+TEST_F(StatementTotalsTest, CountsInsideFunctionsWhenAsked) {
+  given(
+      "CREATE TABLE t (n int); CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS "
+      "$$ BEGIN INSERT INTO t VALUES (1), (2); END $$; SELECT f()");
+  given("SET pg_stat_statements.track = 'all'; SELECT f(), f()");
+  expect({{"SELECT query, calls, rows, total_exec_time > 0 FROM pg_stat_statements WHERE NOT toplevel",
+           "INSERT INTO t VALUES ($1), ($2)|2|4|t"}});
+}
+
 TEST(StatementTotals, TheRarestMakeRoom) {
   StatementTotals totals;
   for (int i = 0; i < 2; ++i) totals.add({1, 1}, "busy", 1ms, 1);

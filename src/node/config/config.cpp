@@ -459,6 +459,11 @@ Result<Config> finish(Config config, std::span<const std::string> overrides) {
   for (const auto member : kSecrets) {
     if (!(config.*member).file.empty()) config.*member = TRY(Secret::read((config.*member).file));
   }
+  if (config.superuser_password.value.contains('\0')) {
+    return fail(ErrorCode::kInvalid,
+                "{} has zero bytes, which no client can send in a password; save it as UTF-8",
+                config.superuser_password.file.string());
+  }
   if (config.client_listen.host.empty()) config.client_listen = config.client_address;
   if (config.peer_listen.host.empty()) config.peer_listen = config.peer_address;
   if (config.admin_listen.host.empty()) config.admin_listen = config.admin_address;

@@ -119,6 +119,11 @@ Result<> Instance::open_sql() {
   options.read_only = links_.read_only;
   options.sessions_may_write = &sessions_may_write_;
   options.may_write_new_formats = links_.may_write_new_formats;
+  options.standbys = [this] {
+    const LogSender* sender = sender_.load();
+    return sender != nullptr && links_.describe_standbys ? links_.describe_standbys(*sender)
+                                                         : std::vector<sql::StandbyInfo>();
+  };
   options.commit_times = &commit_times_;
   options.slow_statement_time = config_.slow_statement_time;
   options.query_memory_bytes =

@@ -28,7 +28,8 @@ struct InstanceLinks {
   // Whether a damaged page will be mended once replay has ended.
   std::function<bool()> mends_after_replay = [] { return false; };
   std::function<bool()> may_write_new_formats;  // See EngineOptions.
-  bool read_only = false;                       // See Origin.
+  std::function<std::vector<sql::StandbyInfo>(const LogSender&)> describe_standbys;
+  bool read_only = false;  // See Origin.
 };
 
 // For the role thread. Once it serves, other threads may use its parts through a loan.

@@ -2,6 +2,7 @@
 
 #include "base/memory.h"
 #include "node/common/waiting.h"
+#include "node/peers/standbys.h"
 #include "repair/damaged_pages.h"
 #include "repo/archive/archive_index.h"
 #include "repo/archive/archive_reader.h"
@@ -40,6 +41,16 @@ Service::Service(Storage& storage, Standing& standing, Links& links, Repairs& re
 InstanceLinks Service::links_for_instance() {
   InstanceLinks links{.slots = {.node = config_.name, .log_limit = config_.slot_log_limit}};
   links.may_write_new_formats = [this] { return links_.records.known()->level >= FeatureLevel::kRelease7; };
+  links.describe_standbys = [this](const LogSender& sender) {
+    const ShardRecord record = *links_.records.known();
+    std::vector<sql::StandbyInfo> all;
+    for (const StandbyProgress& standby : standbys_of(record, sender)) {
+      if (!standby.connected) continue;
+      all.push_back({standby.name, standby.flushed.offset(), standby.replayed.offset(), standby.serving,
+                     record.is_sync(standby.name)});
+    }
+    return all;
+  };
   links.mends_after_replay = [this] {
     return standing_.view().activity == Standing::Activity::kLeading &&
            primary_mends_itself(*links_.records.known());

@@ -28,7 +28,7 @@ const StoredRole* find_any_role(const Catalog& catalog, std::string_view name) {
   return found != predefined_roles().end() ? &*found : catalog.find_role(name);
 }
 
-std::vector<Oid> groups_of(const Catalog& catalog, Oid role, bool GroupGrant::*option) {
+std::vector<Oid> groups_of(const Catalog& catalog, Oid role, bool GroupGrant::* option) {
   std::vector<Oid> reached{role};
   std::set<Oid> seen{role};
   for (std::size_t next = 0; next < reached.size(); ++next) {
@@ -61,7 +61,7 @@ bool may_become(const Catalog& catalog, const StoredRole& role, Oid other) {
   return role.superuser || std::ranges::count(groups_of(catalog, role.oid, &GroupGrant::set), other) > 0;
 }
 
-Oid find_administrator(const Catalog& catalog, Oid role, Oid group, bool GroupGrant::*option) {
+Oid find_administrator(const Catalog& catalog, Oid role, Oid group, bool GroupGrant::* option) {
   if (role == group) return 0;
   const auto gives_it = [group](const GroupGrant& grant) { return grant.group == group && grant.admin; };
   for (const Oid oid : groups_of(catalog, role, option)) {

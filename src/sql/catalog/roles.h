@@ -27,11 +27,11 @@ void derive_rights(Catalog& catalog);
 
 // The role itself, and then its groups from the nearest on. With `option`, only by grants that have it.
 [[nodiscard]] std::vector<Oid> groups_of(const Catalog& catalog, Oid role,
-                                         bool GroupGrant::*option = nullptr);
+                                         bool GroupGrant::* option = nullptr);
 [[nodiscard]] bool may_become(const Catalog& catalog, const StoredRole& role, Oid other);  // By SET ROLE.
 // The first of groups_of() that has the ADMIN option on `group`, or else 0.
 [[nodiscard]] Oid find_administrator(const Catalog& catalog, Oid role, Oid group,
-                                     bool GroupGrant::*option = nullptr);
+                                     bool GroupGrant::* option = nullptr);
 
 // Its owner, its grantees, and those of its columns and policies.
 [[nodiscard]] std::set<Oid> roles_named_by(const Object& object);

@@ -125,7 +125,7 @@ class Grant {
     for (const Oid grantee : grantees()) change_.grant_temporary(grantee, granting());
   }
 
-  void set_flag(bool StoredRole::*flag, std::string_view object) {
+  void set_flag(bool StoredRole::* flag, std::string_view object) {
     require_superuser(object);
     for (const Node* grantee : NODES(statement_, grantees)) {
       if (grantee->role_spec->roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC) continue;

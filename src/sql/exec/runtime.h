@@ -57,6 +57,7 @@ struct Services {
   AbandonedSchemas abandoned_schemas;
   std::shared_ptr<Exchange> exchange = make_exchange(workspace.budget);
   std::shared_ptr<StatementTotals> totals = make_statement_totals();
+  std::shared_ptr<StatementTotals> nested_totals = make_statement_totals();  // Of those inside functions.
   std::shared_ptr<TemporaryRations> temporary_rations = make_temporary_rations();
 
   [[nodiscard]] bool leads() const {
@@ -362,6 +363,11 @@ class Runtime final : public Environment {
   bool applies_row_change = false;
   Instant statement_started;  // The client's. Those inside it share its time, and its timeout.
   std::pair<std::int64_t, std::vector<txn::Activity>> seen_waits;  // By the statement that began then.
+  struct SeenSizes {
+    std::pair<Instant, std::uint64_t> statement{kNever, 0};  // Its start, and the nested ones begun by then.
+    std::map<std::uint32_t, std::uint64_t> pages;            // By the serial of their tree.
+  };
+  SeenSizes seen_sizes;
   bool claims_leadership = false;  // It has answered for an advisory lock, which only the true primary may.
 
  private:

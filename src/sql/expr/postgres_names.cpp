@@ -20,7 +20,7 @@ constexpr std::string_view kNames =
     " lowrite makeaclitem min_scale mode normalize notlike nth_value ntile num_nonnulls num_nulls"
     " nummultirange numrange overlaps overlay parse_ident percent_rank percentile_cont percentile_disc"
     " phraseto_tsquery pi plainto_tsquery point quote_nullable radians random_normal rank"
-    " reverse row_number row_security_active row_to_json scale set_bit set_byte setseed sha224 sha384"
+    " reverse row_number row_to_json scale set_bit set_byte setseed sha224 sha384"
     " sha512 similar_to_escape sin sind sinh sqrt stddev stddev_pop stddev_samp"
     " string_to_array string_to_table system_user tan tand tanh timeofday translate trim_array trim_scale"
     " tsmultirange tsrange tstzmultirange tstzrange unicode_assigned unicode_version unistr"
@@ -29,7 +29,7 @@ constexpr std::string_view kNames =
 
 constexpr auto kPrefixes = std::to_array<std::string_view>(
     {"array_", "database_to_xml", "query_to_xml", "schema_to_xml", "has_", "inet_", "json", "lo_", "make_",
-     "pg_", "range_", "regexp_", "regr_", "to_", "ts_", "txid_", "xml",
+     "pg_", "pgp_", "range_", "regexp_", "regr_", "to_", "ts_", "txid_", "xml",
      // Those behind operators and types.
      "int2", "int4", "int8", "float4", "float8", "numeric_", "booleq", "boolne", "bpchar", "btint", "bytea",
      "date_", "interval_", "textcat", "texteq", "textlen", "textlike", "textne", "timestamp_", "timestamptz_",

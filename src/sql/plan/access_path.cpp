@@ -238,9 +238,8 @@ class PathFinder {
     std::erase_if(terms, [&](const ExprPtr& term) { return !any_node(*term, is_wanted); });
     const ExprPtr relevant = make_and(std::move(terms));
     return contains(*relevant, ExprKind::kParameter) &&
-           sizes().given_parameters(relevant, [predicate](const ExprPtr& filled) {
-             return implies({&filled, 1}, predicate);
-           });
+           sizes().given_parameters(
+               relevant, [predicate](const ExprPtr& filled) { return implies({&filled, 1}, predicate); });
   }
 
   // How many parts of an entry's key a path can restrict.

@@ -104,7 +104,10 @@ class Explain final : public Operator {
     if (options_.analyze) {
       for (query_->open(nullptr); query_->next();) tick();
     }
-    const double execution_ms = milliseconds(now() - start);
+    const Duration took = now() - start;
+    // The select list is computed above the topmost node, which stands for it as in PostgreSQL.
+    if (options_.analyze) tree_[0].node->nanoseconds = std::chrono::nanoseconds(took).count();
+    const double execution_ms = milliseconds(took);
     std::vector<std::pair<std::string_view, double>> times;
     if (options_.summary) times.emplace_back("Planning Time", milliseconds(planning_time_));
     if (options_.summary && options_.analyze) times.emplace_back("Execution Time", execution_ms);
@@ -211,6 +214,8 @@ class Explain final : public Operator {
 
 PlannedStatement plan_explain(Planning planning, const PgQuery__ExplainStmt& explain) {
   const Options options(NODES(explain, options));
+  if (!is_plannable(*explain.query))
+    throw unsupported(fmt::format("EXPLAIN of {}", node_name(*explain.query)));
   Execution& execution = planning.execution;
   execution.is_explained = true;
   const Instant start = now();

@@ -262,7 +262,7 @@ Oid QueryScope::element_domain_of(const Expr& array) const {
 }
 
 // As in PostgreSQL, a value keeps its domain for as long as it is only passed on.
-Oid QueryScope::domain_passed_on(const Expr& expr, Oid OutputColumn::*which) const {
+Oid QueryScope::domain_passed_on(const Expr& expr, Oid OutputColumn::* which) const {
   using enum ExprKind;
   const auto of = [&](const Expr& part) {
     return which == &OutputColumn::domain ? domain_of(part) : element_domain_of(part);

@@ -196,7 +196,7 @@ class QueryScope final : public Scope {
   std::map<Slot, ExprPtr> computed;  // For EXPLAIN.
 
  private:
-  [[nodiscard]] Oid domain_passed_on(const Expr& expr, Oid OutputColumn::*which) const;
+  [[nodiscard]] Oid domain_passed_on(const Expr& expr, Oid OutputColumn::* which) const;
   [[nodiscard]] Relation* find_relation(std::span<const std::string_view> qualifier) const;
   [[nodiscard]] SqlError missing_relation(std::string_view name, int location) const;
   ExprPtr reference(const VisibleColumn& column, std::uint16_t levels_up, int location);

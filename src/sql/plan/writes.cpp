@@ -425,9 +425,8 @@ class InsertPlanner {
     const ExprPtr condition = make_and(where);
     if (!contains(*condition, ExprKind::kParameter)) return false;
     Execution& execution = scope_.planning.execution;
-    const bool implied = Sizes::of(execution).given_parameters(condition, [predicate](const ExprPtr& filled) {
-      return implies({&filled, 1}, predicate);
-    });
+    const bool implied = Sizes::of(execution).given_parameters(
+        condition, [predicate](const ExprPtr& filled) { return implies({&filled, 1}, predicate); });
     // A plan that is made without the values only describes the statement, and never runs.
     return implied || execution.parameters == nullptr;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/partitions.h"
+#include "sql/exec/statement_totals.h"
 
 namespace tideline::sql {
 namespace {
@@ -38,6 +39,7 @@ class NestedStatements::Running final : public NestedStatement {
 
   void start(const NestedRequest& request) {
     const Runtime::InFrame entered(runtime_, frame_);
+    resume_timing();
     runtime_.check_interrupts();
     runtime_.heed_lock_timeout();
     std::optional<Runtime::AsOf> as_caller;
@@ -58,6 +60,8 @@ class NestedStatements::Running final : public NestedStatement {
     if (tag && tag->starts_with("SELECT "))
       rows_ = std::stoull(tag->substr(tag->find(' ')));  // CREATE TABLE AS.
     if (tag) portal_.finish();
+    pause_timing();
+    if (tag) count_call();
   }
 
   void note_rollback(std::uint64_t kept) { has_lost_locks_ = has_lost_locks_ || number_ > kept; }
@@ -99,7 +103,9 @@ class NestedStatements::Running final : public NestedStatement {
   void expect_steps() override {
     if (!is_running() || !portal_.plan().statement.returns_rows) return;
     const Runtime::InFrame entered(runtime_, frame_);
+    resume_timing();
     portal_.expect_steps();
+    pause_timing();
     if (!portal_.plan().may_write()) looped_over_ = portal_.plan().locks;
   }
 
@@ -109,12 +115,17 @@ class NestedStatements::Running final : public NestedStatement {
     if (has_lost_locks_ && !portal_.is_held()) [[unlikely]]
       lock_again();
     const PlannedStatement& planned = portal_.plan().statement;
+    resume_timing();
     while (const Value* row = portal_.next()) {
       ++rows_;
-      if (planned.returns_rows) return row;
+      if (!planned.returns_rows) continue;
+      pause_timing();
+      return row;
     }
     if (planned.counts_writes && !planned.returns_rows) rows_ = portal_.plan().execution.rows_written;
     portal_.finish();
+    pause_timing();
+    count_call();
     return nullptr;
   }
 
@@ -124,11 +135,27 @@ class NestedStatements::Running final : public NestedStatement {
       }
     }
     portal_.finish();
+    count_call();
     return rows_;
   }
 
  private:
   [[nodiscard]] bool is_running() const { return portal_.state() == Portal::State::kRunning; }
+
+  // What its caller does between its rows is not its time.
+  void resume_timing() {
+    if (is_to_be_counted_) [[unlikely]]
+      resumed_at_ = now();
+  }
+  void pause_timing() {
+    if (is_to_be_counted_) [[unlikely]]
+      took_ += now() - resumed_at_;
+  }
+  void count_call() {
+    if (!std::exchange(is_to_be_counted_, false)) return;
+    runtime_.services.nested_totals->add({portal_.prepared->id(), runtime_.user_oid()},
+                                         portal_.prepared->text, took_, rows_);
+  }
 
   // Its tables may have gone with the rollback, or been changed since.
   void lock_again() {
@@ -161,6 +188,9 @@ class NestedStatements::Running final : public NestedStatement {
   Portal portal_;
   std::uint64_t number_ = ++owner_.begun_;
   bool has_lost_locks_ = false;
+  bool is_to_be_counted_ = runtime_.settings.effects().counts_nested_statements;
+  Instant resumed_at_;
+  Duration took_{};
   std::uint64_t rows_ = 0;
   std::vector<RelationLock> looped_over_;  // They stay in use after the last row has been read.
 };

@@ -22,6 +22,7 @@ void ShownActivity::set_application(std::string name) {
 
 void ShownActivity::run(const std::shared_ptr<const Script>& script, std::string_view text,
                         Instant transaction_started, Instant started) {
+  waited_before_ = waits_->so_far();
   const std::scoped_lock lock(mutex_);
   script_ = script;
   text_.clear();
@@ -29,6 +30,14 @@ void ShownActivity::run(const std::shared_ptr<const Script>& script, std::string
   active_ = true;
   transaction_started_ = transaction_started;
   statement_started_ = state_changed_ = started;
+}
+
+void ShownActivity::report_slow(SlowLog& log, Duration took, std::string_view outcome) const {
+  TimeWaited waited = waits_->so_far();
+  waited.for_locks -= waited_before_.for_locks;
+  for (std::size_t i = 0; i < kWaits.size(); ++i) waited.by_kind[i] -= waited_before_.by_kind[i];
+  log.report({took, identity_.id, identity_.user, script_ ? std::string_view(script_->text()) : "", outcome,
+              waited});
 }
 
 void ShownActivity::rest(TransactionStatus status, Instant since) {

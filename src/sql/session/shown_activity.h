@@ -25,17 +25,15 @@ class ShownActivity {
            Instant started);
   void rest(TransactionStatus status, Instant since);
   // Only for the session itself.
-  void report_slow(SlowLog& log, Duration took, std::string_view outcome) const {
-    log.report(
-        {took, identity_.id, identity_.user, script_ ? std::string_view(script_->text()) : "", outcome});
-  }
+  void report_slow(SlowLog& log, Duration took, std::string_view outcome) const;
 
   [[nodiscard]] SessionInfo read(std::optional<Wait> answer_awaits) const;
 
  private:
   const Instant connected_at_ = now();
   const std::shared_ptr<const TaskWaits> waits_ = TaskWaits::watch_this_task();
-  mutable Mutex mutex_;  // Guards all below.
+  TimeWaited waited_before_;  // The present statement.
+  mutable Mutex mutex_;       // Guards all below.
   SessionInfo identity_;
   std::shared_ptr<const Script> script_;
   std::string text_;

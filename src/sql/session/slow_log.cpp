@@ -7,6 +7,20 @@
 #include "sql/types/text.h"
 
 namespace tideline::sql {
+namespace {
+
+// " (waited: lock 900 ms, read 40 ms)", or nothing.
+std::string describe_waits(const TimeWaited& waited) {
+  std::string text;
+  const auto add = [&](std::string_view name, Duration time) {
+    if (time >= 1ms) text += fmt::format("{}{} {} ms", text.empty() ? " (waited: " : ", ", name, time / 1ms);
+  };
+  add("lock", waited.for_locks);
+  for (const Wait wait : kWaits) add(name_of(wait), waited.by_kind[std::to_underlying(wait)]);
+  return text.empty() ? text : text + ')';
+}
+
+}  // namespace
 
 std::string without_literals(std::string_view text) {
   constexpr std::size_t kMostBytes = 1000;
@@ -38,9 +52,9 @@ void SlowLog::report(const SlowStatement& statement) {
   ++written_;
   const std::uint64_t left_out = std::exchange(left_out_, 0);
   lock.unlock();
-  report_info("sql.slow_statement", "{} ms, session {} of {}, {}{}: {}",
+  report_info("sql.slow_statement", "{} ms{}, session {} of {}, {}{}: {}",
               std::chrono::duration_cast<std::chrono::milliseconds>(statement.took).count(),
-              statement.session, statement.user, statement.outcome,
+              describe_waits(statement.waited), statement.session, statement.user, statement.outcome,
               left_out > 0 ? fmt::format(", after {} that were not logged", left_out) : "",
               without_literals(statement.text));
 }

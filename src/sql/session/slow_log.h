@@ -7,6 +7,7 @@
 
 #include "runtime/clock.h"
 #include "runtime/sync.h"
+#include "runtime/wait_times.h"
 
 namespace tideline::sql {
 
@@ -16,6 +17,7 @@ struct SlowStatement {
   std::string_view user;
   std::string_view text;
   std::string_view outcome;  // Its tag, or its SQLSTATE.
+  TimeWaited waited;
 };
 
 // One for each engine. Thread-safe.

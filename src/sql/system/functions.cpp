@@ -10,6 +10,7 @@
 #include "sql/system/partition_views.h"
 #include "sql/system/policy_views.h"
 #include "sql/system/publication_views.h"
+#include "sql/system/sizes.h"
 #include "sql/system/statement_view.h"
 #include "sql/system/transaction_functions.h"
 #include "sql/system/trigger_views.h"
@@ -231,6 +232,7 @@ Value unknown_writer_of_table(const Call& call) {
 }  // namespace
 
 void add_catalog_functions(FunctionTable& table) {
+  add_size_functions(table);
   table.add("format_type", {kOid, kInt4}, kText, format_type).stable().taking_nulls();
   table.add("pg_get_expr", {kText, kOid}, kText, expression).stable();
   table.add("pg_get_expr", {kText, kOid, kBool}, kText, expression).stable();

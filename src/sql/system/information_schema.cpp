@@ -211,7 +211,7 @@ std::vector<ListedColumn> list_columns(const Catalog& catalog, Environment& envi
 
 SystemView columns() {
   using R = const ListedColumn&;
-  const auto of_identity = [](std::int64_t txn::SequenceRules::*rule) {
+  const auto of_identity = [](std::int64_t txn::SequenceRules::* rule) {
     return [rule](R r) {
       return r.identity != nullptr ? ViewValue(std::to_string(r.identity->rules.*rule)) : ViewValue();
     };
@@ -287,7 +287,7 @@ SystemView sequences() {
     std::erase_if(all, [](Relation r) { return r->sequence->for_identity; });
     return all;
   };
-  const auto rule = [](std::int64_t txn::SequenceRules::*which) {
+  const auto rule = [](std::int64_t txn::SequenceRules::* which) {
     return [which](Relation r) { return std::to_string(r->sequence->rules.*which); };
   };
   return Builder<Relation>(13005, "sequences", list)

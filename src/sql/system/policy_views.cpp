@@ -24,13 +24,13 @@ std::vector<ListedPolicy> all_policies(const Catalog& catalog, Environment& /*en
 }
 
 // It stands for the tree that PostgreSQL shows.
-std::string label_of(const Policy& policy, Bytes Policy::*condition) {
+std::string label_of(const Policy& policy, Bytes Policy::* condition) {
   return fmt::format("{{POLICY {} {}}}", policy.oid, condition == &Policy::filter ? "USING" : "CHECK");
 }
 
 SystemView pg_policy() {
   using R = const ListedPolicy&;
-  const auto label = [](Bytes Policy::*condition) {
+  const auto label = [](Bytes Policy::* condition) {
     return
         [condition](R r) { return only_if(!(r.policy->*condition).empty(), label_of(*r.policy, condition)); };
   };
@@ -62,7 +62,7 @@ SystemView pg_policies() {
     constexpr std::array kWords{"ALL", "SELECT", "INSERT", "UPDATE", "DELETE"};
     return kWords.at(std::string_view("*rawd").find(std::to_underlying(r.policy->command)));
   };
-  const auto text = [](Bytes Policy::*condition) {
+  const auto text = [](Bytes Policy::* condition) {
     return [condition](R r, const Reader& reader) {
       return policy_text(*r.table, label_of(*r.policy, condition), reader.environment);
     };

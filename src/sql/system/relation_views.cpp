@@ -3,6 +3,7 @@
 #include "sql/exec/runtime.h"
 #include "sql/plan/view_text.h"
 #include "sql/system/partition_views.h"
+#include "sql/system/sizes.h"
 #include "sql/system/view_builder.h"
 
 namespace tideline::sql {
@@ -114,8 +115,16 @@ SystemView pg_class() {
               [](Relation r, const Reader& reader) {
                 return granted_on(reader.catalog, r->kind == 'S' ? 's' : 'r', r->object);
               })
-      .column("reltuples", kFloat4, Value::real(-1))  // Never counted.
-      .columns({"relpages", "relallvisible", "relallfrozen"}, kInt4, 0)
+      .column("reltuples", kFloat4,
+              [](Relation r, const Reader& reader) {
+                const double rows = estimate_rows(*r, reader.environment.session()).value_or(-1);
+                return Value::real(static_cast<float>(rows));
+              })
+      .column("relpages", kInt4,
+              [](Relation r, const Reader& reader) {
+                return std::min<std::uint64_t>(pages_of(*r, reader.environment.session()), INT32_MAX);
+              })
+      .columns({"relallvisible", "relallfrozen"}, kInt4, 0)
       .column("reltype", kOid,
               [](Relation r) { return r->has_row_type() ? shown_oid(row_type_of(r->oid)) : 0; })
       .columns({"reloftype", "reltablespace", "reltoastrelid", "relfrozenxid", "relminmxid"}, kOid, 0)

@@ -19,6 +19,15 @@ SystemView pg_settings() {
       .column("setting", kText,
               [=](R r) { return is_time(r) ? std::to_string(parse_milliseconds(r.name, r.value)) : r.value; })
       .column("unit", kText, [=](R r) { return only_if(is_time(r), "ms"); })
+      .column("short_desc", kText, "")
+      .column("vartype", kText,
+              [=](R r) {
+                if (r.name.contains('.') || r.name == "application_name") return "string";
+                if (r.value == "on" || r.value == "off") return "bool";
+                const bool is_number =
+                    !r.value.empty() && r.value.find_first_not_of("-0123456789") == std::string::npos;
+                return is_time(r) || is_number ? "integer" : "string";
+              })
       .build();
 }
 

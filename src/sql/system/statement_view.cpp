@@ -15,6 +15,7 @@ using enum TypeId;
 
 struct Shown : StatementTotals::Entry {
   bool is_open = false;  // To this reader.
+  bool is_top = false;
 
   [[nodiscard]] double mean() const { return counts.time / static_cast<double>(counts.calls); }
   [[nodiscard]] double deviation() const {
@@ -27,9 +28,11 @@ std::vector<Shown> list_statements(const Catalog& catalog, Environment& environm
   const Runtime& runtime = environment.session();
   const StoredRole& reader = runtime.role(catalog);
   std::vector<Shown> all;
-  for (StatementTotals::Entry& entry : runtime.services.totals->list()) {
-    const bool is_open = reader.acts_for(kReadAllStatsRole) || reader.oid == entry.key.second;
-    all.push_back({std::move(entry), is_open});
+  for (const auto& totals : {runtime.services.totals, runtime.services.nested_totals}) {
+    for (StatementTotals::Entry& entry : totals->list()) {
+      const bool is_open = reader.acts_for(kReadAllStatsRole) || reader.oid == entry.key.second;
+      all.push_back({std::move(entry), is_open, totals == runtime.services.totals});
+    }
   }
   return all;
 }
@@ -41,7 +44,10 @@ Value reset(const Call& call) {
     throw SqlError(sqlstate::kInsufficientPrivilege,
                    "permission denied for function pg_stat_statements_reset");
   const auto given = [&](std::size_t i) { return i < call.args.size() ? call.integer(i) : 0; };
-  if (given(1) == 0 || given(1) == kDatabaseOid) runtime.services.totals->reset({given(2), given(0)});
+  if (given(1) == 0 || given(1) == kDatabaseOid) {
+    runtime.services.totals->reset({given(2), given(0)});
+    runtime.services.nested_totals->reset({given(2), given(0)});
+  }
   return Value::integer(timestamp_of(wall_now()));
 }
 
@@ -52,7 +58,7 @@ SystemView pg_stat_statements() {
   return ViewBuilder<Shown>(12022, "pg_stat_statements", list_statements)
       .column("userid", kOid, [](R r) { return r.key.second; })
       .column("dbid", kOid, kDatabaseOid)
-      .column("toplevel", kBool, true)
+      .column("toplevel", kBool, &Shown::is_top)
       .column("queryid", kInt8, [](R r) { return only_if(r.is_open, r.key.first); })
       .column("query", kText, [](R r) { return r.is_open ? r.text : "<insufficient privilege>"; })
       .column("calls", kInt8, [](R r) { return r.counts.calls; })

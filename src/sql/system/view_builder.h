@@ -144,6 +144,7 @@ void add_session_views(std::vector<SystemView>& views);
 void add_slot_view(std::vector<SystemView>& views);
 void add_views_of_views(std::vector<SystemView>& views);
 void add_activity_view(std::vector<SystemView>& views);
+void add_statistics_views(std::vector<SystemView>& views);
 void add_empty_views(std::vector<SystemView>& views);
 void add_information_schema(std::vector<SystemView>& views);
 

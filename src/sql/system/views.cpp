@@ -100,6 +100,7 @@ std::span<const SystemView> system_views() {
     add_slot_view(all);
     add_views_of_views(all);
     add_activity_view(all);
+    add_statistics_views(all);
     all.push_back(pg_stat_statements());
     add_empty_views(all);
     add_information_schema(all);
