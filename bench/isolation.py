@@ -22,6 +22,7 @@ READS = {
     "payer": PAYER,
     "payee-open": PAYER + "SELECT holder FROM accounts WHERE id = :payee;\n",
     "payee-balance": PAYER + "SELECT balance FROM accounts WHERE id = :payee;\n",
+    "payee-locked": PAYER + "SELECT balance FROM accounts WHERE id = :payee FOR UPDATE;\n",
 }
 
 

@@ -26,6 +26,7 @@ class SavedLog {
   [[nodiscard]] static Lsn end_in(const PageCache& cache) {
     return std::min(cache.log().saved().get(), cache.applied());
   }
+  [[nodiscard]] Lsn end() const { return end_in(cache_); }
   // Whole records, valid until the next call. None if there is nothing yet.
   [[nodiscard]] Result<ByteView> read(Lsn from, Lsn limit = Lsn::max());
   // After such a read. It may return early.

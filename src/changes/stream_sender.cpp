@@ -14,6 +14,8 @@ using sql::must;
 using sql::SqlError;
 
 constexpr Duration kListeningGap = 50ms;
+// A busy log is saved thousands of times a second, and each stream would wake and send for each time.
+constexpr Duration kRoundTime = 5ms;
 constexpr Duration kMemoryGap = 2ms;
 constexpr Duration kLongestKeepaliveGap = 10s;
 // For the confirmation of what was sent. Well within the time that a switchover leaves to sessions.
@@ -61,15 +63,16 @@ class StreamSender {
     must(client_.copy_both_start(timeout_));
     const MessageSink sink = std::bind_front(&StreamSender::send_change, this);
     while (true) {
-      attend();
-      const ByteView records = read_log();
-      if (!records.empty()) watch_publications();
-      decoder_.feed(records, sink);
-      pass_decoded_log();
-      if (!records.empty()) continue;
+      const Instant began = now();
+      const Lsn from = decoder_.position();
+      send_until(log_.end(), sink);
       if (sent_ > announced_ && now() >= announced_at_ + kListeningGap) send_keepalive(false);
       must(client_.copy_both_flush());
-      log_.await_more(decoder_.position(), now() + kListeningGap);
+      if (decoder_.position() == from) {
+        log_.await_more(from, now() + kListeningGap);
+      } else if (const Instant at = now(); at < began + kRoundTime) {
+        sleep_for(began + kRoundTime - at, session_.killed());
+      }
     }
   } catch (const CopyEnded&) {
     must(client_.copy_out_done());
@@ -79,6 +82,18 @@ class StreamSender {
   }
 
  private:
+  // Or until no more can be read.
+  void send_until(Lsn end, const MessageSink& sink) {
+    for (bool has_more = true; has_more;) {
+      attend();
+      const ByteView records = read_log();
+      if (!records.empty()) watch_publications();
+      decoder_.feed(records, sink);
+      pass_decoded_log();
+      has_more = !records.empty() && decoder_.position() < end;
+    }
+  }
+
   // The client is heard, and gets keepalives, while a row waits for memory.
   StreamAccount with_pause(StreamAccount account) {
     account.pause = [this] {

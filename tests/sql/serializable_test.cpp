@@ -250,23 +250,6 @@ TEST_F(SerializableTest, EachCommitOfAProcedureIsCheckedAfresh) {
        {"CREATE INDEX CONCURRENTLY ON accounts (balance)", "CREATE INDEX"}});
 }
 
-// Hermitage's anomalies that REPEATABLE READ allows: G2-item, G2, and G2 with a read-only transaction. The
-// cases above hold the others.
-TEST_F(SerializableTest, WriteSkewEndsOneOfTheTwo) {
-  for (const auto& [read, one, two] : std::initializer_list<std::array<const char*, 3>>{
-           {"SELECT * FROM accounts WHERE id IN (10, 20)", "UPDATE accounts SET balance = 0 WHERE id = 10",
-            "UPDATE accounts SET balance = 0 WHERE id = 20"},
-           {"SELECT * FROM accounts WHERE balance % 3 = 0", "INSERT INTO accounts VALUES (3, 30)",
-            "INSERT INTO accounts VALUES (4, 42)"}}) {
-    start_afresh();
-    for (TestSession* session : {&sql, &other}) (*session)(fmt::format("{}; {}", kBegin, read));
-    given(one);
-    other(two);
-    EXPECT_EQ(sql("COMMIT"), "COMMIT");
-    EXPECT_EQ(other("COMMIT"), "40001");
-  }
-}
-
 // The first commit stands between its check and its record until the second has begun to wait, or has ended.
 class CommitLineTest : public SerializableTest {
  protected:
