@@ -250,6 +250,30 @@ TEST_F(SerializableTest, EachCommitOfAProcedureIsCheckedAfresh) {
        {"CREATE INDEX CONCURRENTLY ON accounts (balance)", "CREATE INDEX"}});
 }
 
+TEST_F(SerializableTest, AnIndexIsBuiltBesidePaymentsAtAnyDefaultLevel) {
+  for (const char* level : {"serializable", "repeatable read"}) {
+    start_afresh();
+    given(fmt::format("SET default_transaction_isolation = '{}'", level));
+    // The build must then look at that row again, and waits for its holder.
+    const ArmedFault overtaken("index.before_batch", [&]() -> Result<> {
+      other(kPay10);
+      other("BEGIN; UPDATE accounts SET tag = 0 WHERE id = 10");
+      return {};
+    });
+    std::future<std::string> built = blocked(sql, "CREATE INDEX CONCURRENTLY ON accounts (balance)");
+    EXPECT_EQ(other("COMMIT"), "COMMIT");
+    EXPECT_EQ(built.get(), "CREATE INDEX") << level;
+  }
+}
+
+TEST_F(SerializableTest, AForeignKeyReadsItsParentsPartitions) {
+  given("CREATE TABLE events (day int REFERENCES days)");
+  given(fmt::format("{}; {}; SAVEPOINT p", kBegin, kWrite));
+  expect({{"INSERT INTO events VALUES (15)", "23503"}, {"ROLLBACK TO p", "ROLLBACK"}});
+  EXPECT_EQ(other("ALTER TABLE days ATTACH PARTITION loose FOR VALUES FROM (10) TO (20)"), "ALTER TABLE");
+  EXPECT_EQ(sql("COMMIT"), "40001");
+}
+
 // The first commit stands between its check and its record until the second has begun to wait, or has ended.
 class CommitLineTest : public SerializableTest {
  protected:

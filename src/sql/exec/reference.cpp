@@ -4,6 +4,7 @@
 
 #include "sql/exec/key_watcher.h"
 #include "sql/exec/scan.h"
+#include "sql/exec/serial_reads.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -167,6 +168,7 @@ void Reference::handle(const QueuedEvent& event, KeyAction action, const txn::Sn
   const bool of_child = event.head.kind == QueuedEvent::kChildWritten;
   if (runtime_.mode.repeatable())
     runtime_.require_unchanged(*execution_.catalog, of_child ? parent_ : child_);
+  if (runtime_.mode.has_moved) runtime_.serial_reads->note_relation(of_child ? parent_.oid : declarer_.oid);
   arena_.reset();
   event_values_.clear();
   for (Decoder in(event.values); !in.finished();) event_values_.push_back(unpack_value(in));

@@ -39,12 +39,14 @@ void SerialReads::note_definitions(const Execution& execution) {
   if (!runtime_.transaction.changed_catalog() &&
       (used_.empty() || used_.back().catalog->version != execution.catalog->version))
     used_.push_back({runtime_.lend_catalog(), {}});
+  for (const Execution::TableUse& use : execution.tables) note_relation(use.table->oid);
+}
+
+void SerialReads::note_relation(Oid oid) {
   if (used_.empty()) return;
   std::vector<Oid>& relations = used_.back().relations;
-  for (const Execution::TableUse& use : execution.tables) {
-    const auto place = std::ranges::lower_bound(relations, use.table->oid);
-    if (place == relations.end() || *place != use.table->oid) relations.insert(place, use.table->oid);
-  }
+  const auto place = std::ranges::lower_bound(relations, oid);
+  if (place == relations.end() || *place != oid) relations.insert(place, oid);
 }
 
 void SerialReads::note_committed_catalog() {

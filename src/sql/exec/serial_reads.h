@@ -11,6 +11,7 @@ class SerialReads final : public txn::ReadJudge {
 
   // For each statement, once it has its snapshot.
   void note_definitions(const Execution& execution);
+  void note_relation(Oid oid);  // One that the statement reads without naming it.
   // Before the transaction's first write, while its catalog is still a committed one.
   void note_committed_catalog();
   void end_transaction();
