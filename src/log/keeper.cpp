@@ -216,7 +216,7 @@ Result<> LogKeeper::empty_bin(Space space) {
     return bin.empty(kBinSliceBytesInMemory);
   const bool patient = now() < busy_at_ + kLull && held <= slack_bytes(space);
   // The collector frees files in bursts, and the log and the next packs take them again.
-  if (patient && held <= peak_bytes_ + control_.kept().files().bytes() / 16) return {};
+  if (patient && held <= peak_bytes_ + control_.kept().files().bytes() / 64) return {};
   const Duration trickle = kBinPatience / static_cast<std::int64_t>(held / kBinSliceBytes + 1);
   if (now() < bin_emptied_at_ + (patient ? std::max(trickle, kBinTick) : kBinTick)) return {};
   const Result<> emptied = bin.empty(std::max(kBinSliceBytes, held / 1000));
