@@ -70,6 +70,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [One disk at peak](disk-at-peak.md) | Where its time goes, and why a backup of replaced values is slow |
 | [Large values in order](values-in-order.md) | Page numbers that follow the log; who holds the disk rig's memory |
 | [Collecting after a rejoin](collecting-after-rejoin.md) | To leave the disk to the missed log; what made the spikes of p99 |
+| [Cheaper collecting](cheaper-collecting.md) | The roofline of copying; a parity in place of reading packs back; which files first |
 | [Slow spells](slow-spells.md) | That the collector sits out a disk's slow spell |
 | [Stalls](stalls.md) | To free old log slowly |
 | [Disk space](disk-space.md) | What a full disk refuses, and holes for free pages |

@@ -2,7 +2,8 @@
 
 **Problem.** At full size, [collecting is a payment's largest cost](disk-account.md): 12.0 of 34.7 KB. The goal was 4 KB, in the 41 GB that 0.6.0 takes.
 
-**Finding.** RESULT
+**Finding.** With 16 KiB for each record, one run at full size took 4.8 KB and 0.16 transfers on the primary, and 4.5 KB on a standby. But it ended with 44 GB.
+So the budget is 14.5 KiB, where the model gives about 6.5 KB in 41 GB. **The goal is missed, and copying cannot reach it.**
 
 ## The roofline
 
@@ -78,7 +79,9 @@ new values take the freed pages, and whole files die. The pages of a dropped tab
 
 ## A backup from a standby at full size
 
-BACKUP
+**It still makes only 133 MB/s of the 300.** In one run with 16 KiB, the standby took 18.2 KB a payment at 41,000 a second before the backup, and 18.7 at 38,700 during it. That is 750 and 720 MB/s, and the disk was 92% busy.
+The log took 8.2 KB, merging 3.5, the backup 3.3 and the collector 2.1, which thus fell behind: the node ended with 52 GB. With the backup's 300 MB/s and a collector that keeps up, the disk must give about 1,050.
+Putting collection off for a backup, as for a catch-up, would give that backup about 210 MB/s, for 0.3 GB of room each second. It was not built.
 
 ## Wrong guesses
 
