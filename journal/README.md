@@ -59,6 +59,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Pages out of place](out-of-place.md) | Against writing pages in runs elsewhere: built, measured and removed |
 | [Data larger than the cache](small-cache.md) | What held a small cache back |
 | [Cold pages](cold-pages.md) | Fewer transfers for a payment that misses |
+| [Inserting without reading](leaf-stubs.md) | A stub for each leaf that is not in memory, against a buffer tree |
 | [Eviction](eviction.md) | That whoever needs a frame turns the clock |
 | [The disk's scheduler](disk-scheduler.md) | A window for bulk work, steered by the latency of commits |
 | [Frames on a saturated disk](saturated-disk.md) | That reading ahead gives way while eviction is behind |

@@ -44,7 +44,7 @@ A ledger that only appends receipts gets whole runs either way.
 ## What is left
 
 Four or five leaves of a payment are cold, and an insert must read its leaf to check the key. Splits leave those leaves half full, which
-is why a cache about as large as the freshly loaded tables still misses 1.5 times. Physical redo rules out blind inserts.
+is why a cache about as large as the freshly loaded tables still misses 1.5 times. Physical redo seemed to rule out blind inserts, but [it does not](leaf-stubs.md).
 
 ## Wrong guesses
 
