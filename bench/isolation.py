@@ -45,11 +45,10 @@ def pay(args: argparse.Namespace, shard: shards.Shard, script: Path) -> dict[str
         return float(re.findall(label + r" ([0-9.]+)", output)[0])
 
     payments, retries = figure("actually processed:"), figure("total number of retries:")
-    return {
-        "tps": figure("tps ="),
-        "failed %": 100 * retries / (payments + retries),
-        "us": 1e6 * (spent_s() - before) / payments,
-    }
+    figures = {"tps": figure("tps ="), "failed %": 100 * retries / (payments + retries)}
+    if isinstance(shard, shards.Tideline):  # PostgreSQL's sessions have taken their time with them.
+        figures["us"] = 1e6 * (spent_s() - before) / payments
+    return figures
 
 
 def measure(args: argparse.Namespace, system: str, shard: shards.Shard) -> None:

@@ -19,6 +19,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Row notes](row-notes.md) | How changed rows get into the log for the stream of changes, and what that costs |
 | [Replication slots](replication-slots.md) | Slots as rows, one reader for each, and keeping 0.4.0 out |
 | [Subscriptions](subscriptions.md) | How another database's changes are copied, applied and confirmed |
+| [Between shards](between-shards.md) | An outbox in place of two-phase commit, and what sending costs |
 | [A slot's identity](slot-identity.md) | How a subscriber knows that a shard's slot continues the log that it followed |
 | [Confirming at the commit](confirming-at-commit.md) | The busiest account with a standby 1 ms away |
 | [Order on the links](order-on-links.md) | Commits first, then the archive and rejoins, then backups |
@@ -90,6 +91,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Values](values.md) | How numerics and expressions are held and evaluated |
 | [Bulk writes](sql-bulk-writes.md) | To write many rows in batches |
 | [Foreign keys](foreign-keys.md) | Shared row locks in memory, which log nothing |
+| [SERIALIZABLE](serializable.md) | To check a writer's reads at its commit, so that payments queue and readers never fail |
 | [Schema changes](online-ddl.md) | How to build an index while writes go on |
 | [Old indexes in doubt](old-indexes-in-doubt.md) | What an upgrade does with indexes whose results it corrects |
 | [Nested statements](nested-statements.md) | A frame for each statement, and listeners to changed rows |
