@@ -274,6 +274,33 @@ TEST_F(SerializableTest, AForeignKeyReadsItsParentsPartitions) {
   EXPECT_EQ(sql("COMMIT"), "40001");
 }
 
+TEST(SerializableDuringAnUpgrade, ItIsNoStoredDefaultUntilEveryNodeKnowsIt) {
+  std::atomic<bool> is_upgraded = false;
+  TestNode node({.may_write_new_formats = [&] { return is_upgraded.load(); }});
+  node.lead();
+  TestSession sql(node);
+  const char* for_role = "ALTER ROLE admin SET default_transaction_isolation = 'SERIALIZABLE'";
+  EXPECT_EQ(sql(for_role), "0A000");
+  EXPECT_EQ(sql("CREATE FUNCTION f() RETURNS int LANGUAGE sql SET default_transaction_isolation = "
+                "serializable AS 'SELECT 1'"),
+            "0A000");
+  EXPECT_EQ(sql("SET default_transaction_isolation = serializable"), "SET");
+  is_upgraded = true;
+  EXPECT_EQ(sql(for_role), "ALTER ROLE");
+  EXPECT_EQ(TestSession(node)("SHOW transaction_isolation"), "serializable");
+}
+
+TEST_F(SerializableTest, APolicyReadsToo) {
+  given(
+      "CREATE ROLE teller IN ROLE pg_read_all_data, pg_write_all_data; ALTER TABLE loose ENABLE ROW LEVEL "
+      "SECURITY;"
+      "CREATE POLICY while_open ON loose USING ((SELECT open FROM accounts WHERE id = 10))");
+  given(fmt::format("{}; {}; SET LOCAL ROLE teller", kBegin, kWrite));
+  expect({{"SELECT day FROM loose", "15"}});
+  EXPECT_EQ(other("UPDATE accounts SET open = false WHERE id = 10"), "UPDATE 1");
+  EXPECT_EQ(sql("COMMIT"), "40001");
+}
+
 // The first commit stands between its check and its record until the second has begun to wait, or has ended.
 class CommitLineTest : public SerializableTest {
  protected:

@@ -139,8 +139,7 @@ void apply_setting(Runtime& runtime, Routine& routine, const PgQuery__VariableSe
                                     [&](const std::string& each) { return each.starts_with(prefix); });
   if (place != routine.settings.end()) place = routine.settings.erase(place);
   if (!value) return;
-  FormatContext format;
-  Settings(format).set(key, *value, false);  // A bad value must fail now, and not at each call.
+  check_stored_setting(runtime, key, *value);
   routine.settings.insert(place, prefix + *value);
 }
 

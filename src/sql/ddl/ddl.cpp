@@ -201,6 +201,17 @@ std::optional<std::string> setting_value(const PgQuery__VariableSetStmt& stateme
   return value;
 }
 
+void check_stored_setting(const Runtime& runtime, std::string_view name, std::string_view value) {
+  FormatContext format;
+  Settings tried(format);
+  tried.set(name, value, false);
+  if (tried.effects().default_isolation != IsolationLevel::kSerializable ||
+      runtime.services.may_write_new_formats())
+    return;
+  throw unsupported("storing SERIALIZABLE as a default, while the shard may have a node of release 0.6.0,")
+      .with_hint("Upgrade every node. `tideline status` shows the feature level.");
+}
+
 bool adopt_catalog(txn::Transaction& transaction, const Catalog& catalog, const std::string& superuser,
                    const std::string& verifier, const std::string& shard_id) {
   CatalogWriter writer(transaction);

@@ -32,6 +32,8 @@ void lock_tables(Runtime& runtime, const PgQuery__LockStmt& statement);
 
 // The name and value of a SET, as text. No value stands for DEFAULT.
 [[nodiscard]] std::optional<std::string> setting_value(const PgQuery__VariableSetStmt& statement);
+// For a role's or a routine's. A bad value must fail now, and not at each login or call on any node.
+void check_stored_setting(const Runtime& runtime, std::string_view name, std::string_view value);
 
 // Makes the catalog belong to this shard, with this superuser, and gives one of 0.4.0 or earlier its upgrade
 // mark. False if nothing was left to do.

@@ -257,8 +257,7 @@ void alter_role_setting(SchemaChange& change, const PgQuery__AlterRoleSetStmt& s
   if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) role.settings.clear();
   role.settings.erase(lowercase(set.name));
   if (const auto value = setting_value(set)) {
-    FormatContext format;
-    Settings(format).set(set.name, *value, false);  // A bad value must not lock the role out.
+    check_stored_setting(change.runtime, set.name, *value);
     role.settings[lowercase(set.name)] = *value;
   }
   change.save(role);

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/records.h"
+#include "sql/catalog/routine.h"
 #include "sql/catalog/view.h"
 
 namespace tideline::sql {
