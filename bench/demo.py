@@ -13,6 +13,7 @@ def main() -> int:
     parser = drill.make_parser(__doc__)
     parser.set_defaults(system="tideline", cache_mb=128 if cores < 8 else 512, seconds=5, down_s=3, share=0.5)
     parser.set_defaults(clients=min(4 * cores, 64), threads=max(1, min(cores // 4, 4)), diverge_rows=200_000)
+    parser.set_defaults(gateway=True)
     args = parser.parse_args()
     args.var = args.var or ["accounts=40000"]
     args.set = ["log_buffer=32MiB", *args.set]

@@ -70,11 +70,12 @@ class Drill:
         self.heartbeats.append(Heartbeat(self.primary))
 
     def start_load(self, seconds: int, rate: int = 0, *flags: str) -> Load:
+        gateway = self.shard.gateway if isinstance(self.shard, Tideline) else ""
         if uses_generator(self.args):
-            conninfo = " ".join([self.primary, self.shard.all_hosts()])
+            conninfo = gateway or " ".join([self.primary, self.shard.all_hosts()])
             self.loads.append(Generator(self.args, conninfo, seconds, rate, *flags))
         else:
-            self.loads.append(Pgbench(self.args, self.primary, seconds, rate))
+            self.loads.append(Pgbench(self.args, gateway or self.primary, seconds, rate, bool(gateway)))
         return self.loads[-1]
 
     def hold_rate(self, seconds: int) -> None:
@@ -380,6 +381,7 @@ def make_parser(description: str | None) -> argparse.ArgumentParser:
     )
     add("--load-flags", default="", help="for tideline-load, such as --load-flags='-b8 --receipts=none'")
     add("--pgbench", action="store_true", help="offer payments with pgbench, as all other workloads are")
+    add("--gateway", action=argparse.BooleanOptionalAction, default=False, help="pay through Tideline's")
     add("--var", action="append", help="NAME=VALUE for the workload, such as accounts=4000000")
     add("--set", action="append", default=[], help="KEY=VALUE for Tideline")
     add("--standbys", type=int, default=4, help="at least 2")
@@ -402,6 +404,7 @@ def make_parser(description: str | None) -> argparse.ArgumentParser:
 def main() -> int:
     parser = make_parser(__doc__)
     parser.add_argument("system", choices=["tideline", "postgres"])
+    parser.set_defaults(gateway=True)
     tools.prepare_path()
     result = run(parser.parse_args(), Screen())
     print(json.dumps({key: value for key, value in result.items() if key not in ("series", "spans")}))

@@ -57,6 +57,24 @@ TEST(Gateway, BrokenLinksLeaveNoDoubt) {
   });
 }
 
+TEST(Gateway, AReceiptIsNotShownBeforeItIsSaved) {
+  play_script({}, [](Script& script) {
+    const auto gateway = start_gateway(script.shard);
+    Client client = connect_through(*gateway, script.shard);
+    must("creating the table", client.query("CREATE TABLE paid (id int)", kRecoveryTime));
+    Host& primary = script.node("n1");
+    script.isolate(primary, 20s);
+    must("sending", client.send_query("INSERT INTO paid VALUES (1)", kRecoveryTime));
+    pass(50ms);
+    world().network.break_connections(primary.machine, 1);  // It resumes where its commit is only logged.
+    must("paying", client.read_answer(kRecoveryTime));
+    Script::power_off(primary);
+    script.await("another leads", [&] { return script.shard.record().primary != "n1"; });
+    if (script.sql("TABLE paid").size() != 1)
+      broken("lost write", "the payment was answered, but is not there once");
+  });
+}
+
 TEST(Gateway, ARequestThatEndsItsPrimaryIsSentAgainOnlyOnce) {
   play_script({}, [](Script& script) {
     const auto gateway = start_gateway(script.shard);
