@@ -40,9 +40,10 @@ Error NodeLink::read_refusal(Instant deadline) {
   return {ErrorCode::kUnavailable, std::string(error_field(body, 'M'))};
 }
 
-Result<> NodeLink::greet(const TlsContext* tls, const pgwire::Hello& hello, ByteView state,
-                         Instant deadline) {
-  TRY(stream_->write(opening_request(pgwire::kGatewayRequest), deadline));
+Result<> NodeLink::greet(const TlsContext* tls, const pgwire::Hello& hello, Instant deadline, ByteView state,
+                         ByteView pass) {
+  TRY(stream_->write(opening_request(pass.empty() ? pgwire::kGatewayRequest : pgwire::kGatewayPassRequest),
+                     deadline));
   std::array<char, 1> answer{};
   TRY(stream_->read_exactly(answer, deadline));
   if (answer[0] == 'E') return fail(read_refusal(deadline));
@@ -53,7 +54,10 @@ Result<> NodeLink::greet(const TlsContext* tls, const pgwire::Hello& hello, Byte
             ? "it has no certificate, and this gateway trusts no such node"
             : "it needs a certificate of its gateways; make one with `tideline certificates gateway`");
   }
-  if (tls != nullptr) TRY(stream_->start_tls_client(*tls, node_.host, deadline));
+  if (tls != nullptr) {
+    TRY(pass.empty() ? stream_->start_tls_client(*tls, node_.host, deadline)
+                     : stream_->start_tls_with_pass(*tls, pass, deadline));
+  }
   const Bytes encoded = encode_fields(hello);
   const auto size = static_cast<std::uint32_t>(encoded.size());
   const std::array parts{bytes_of(size), ByteView(encoded), state};

@@ -21,9 +21,9 @@ class NodeLink {
   NodeLink(Address node, std::unique_ptr<Stream> stream, pgwire::MemoryBudget& budget)
       : node_(std::move(node)), stream_(std::move(stream)), charge_(budget) {}
 
-  // kUnsupported from a node of 0.6.
-  [[nodiscard]] Result<> greet(const TlsContext* tls, const pgwire::Hello& hello, ByteView state,
-                               Instant deadline);
+  // With a `pass`, it shows no certificate. kUnsupported from a node of 0.6.
+  [[nodiscard]] Result<> greet(const TlsContext* tls, const pgwire::Hello& hello, Instant deadline,
+                               ByteView state = {}, ByteView pass = {});
   // kTooLarge if the gateway has no memory for it.
   [[nodiscard]] Result<Frame> read(Instant deadline);
 

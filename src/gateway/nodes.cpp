@@ -52,7 +52,7 @@ void Nodes::watch(Node& node, const std::stop_token& stop) {
 Result<> Nodes::listen_to(Node& node, const std::stop_token& stop) {
   const std::shared_ptr<NodeLink> link = TRY(NodeLink::connect(node.address, budget_));
   const OnStop hang_up(stop, [&link] { link->stream().shutdown(); });
-  TRY(link->greet(options_.tls.get(), {.purpose = pgwire::Hello::Purpose::kWatch}, {}, now() + kSilence));
+  TRY(link->greet(options_.tls.get(), {.purpose = pgwire::Hello::Purpose::kWatch}, now() + kSilence));
   while (true) {
     const Frame frame = TRY(link->read(now() + kSilence));
     if (frame.head.kind != pgwire::FrameHead::kWord) {
@@ -85,7 +85,7 @@ std::optional<Target> Nodes::choose_primary(Lsn& log_end) const {
   };
   for (const Node& node : nodes_) {
     if (!node.word) continue;
-    offer({node.address, node.word->timeline_led}, node.word->log_end);
+    offer({node.address, node.word->timeline_led, false, node.word->pass}, node.word->log_end);
     for (const Node& other : nodes_) {
       if (other.is_old && other.address.to_string() == node.word->primary)
         offer({other.address, node.word->timeline, true}, Lsn());
@@ -97,7 +97,7 @@ std::optional<Target> Nodes::choose_primary(Lsn& log_end) const {
 void Nodes::note(Node& node, Result<pgwire::Word> word) {
   MutexLock lock(mutex_);
   if (is_closing_) return;
-  const bool fell_silent = node.word && !word;
+  const bool fell_silent = node.word && !word && word.error().code == ErrorCode::kTimeout;
   if (!word && std::exchange(node.trouble, word.error().message) != word.error().message)
     report_warning("gateway.node_unheard", "{}: {}", node.address.to_string(), word.error().message);
   if (word) node.trouble = word->serves ? "it is a standby" : "it takes no clients now";

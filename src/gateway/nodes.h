@@ -15,6 +15,7 @@ struct Target {
   Address address;
   std::uint64_t timeline = 0;  // That it leads, or zero.
   bool is_old = false;         // Of 0.6.
+  Bytes pass;                  // For a link that resumes.
   bool operator==(const Target&) const = default;
 };
 

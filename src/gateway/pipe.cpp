@@ -12,6 +12,7 @@ using pgwire::Hello;
 using pgwire::Place;
 
 constexpr std::size_t kReadBytes = 64 * kKiB;
+constexpr std::size_t kBytesThatNeverWait = 8 * kKiB;  // In an empty socket.
 constexpr std::size_t kMostBytesBeforeLogin = 32 * kKiB;
 constexpr std::size_t kBytesOfStateEntry = 128;
 // For a node to answer the last requests of a client that has hung up, as it would without a gateway.
@@ -140,7 +141,7 @@ Pipe::End Pipe::use(const Target& target) {
 
   const bool resumes = has_begun_;
   is_welcome_ = false;
-  const Result<End> end = converse(**link);
+  const Result<End> end = converse(**link, target.pass);
   // Nothing more is read from it. So the next node's frames follow on exactly those that were taken.
   (*link)->stream().shutdown();
   lock.lock();
@@ -165,7 +166,7 @@ bool Pipe::suspects_request() const {
   return outlasted_two || broken_on_.size() >= kMostBreaks;
 }
 
-Result<> Pipe::greet(NodeLink& link, Instant deadline) {
+Result<> Pipe::greet(NodeLink& link, ByteView pass, Instant deadline) {
   Hello hello = login_;
   Bytes state;
   if (has_begun_) {
@@ -179,14 +180,14 @@ Result<> Pipe::greet(NodeLink& link, Instant deadline) {
     hello.requested = requests_.end();
     hello.suspects_request = suspects_request();
   }
-  return link.greet(commons_.options.tls.get(), hello, state, deadline);
+  return link.greet(commons_.options.tls.get(), hello, deadline, state, has_begun_ ? pass : ByteView());
 }
 
-Result<Pipe::End> Pipe::converse(NodeLink& link) {
+Result<Pipe::End> Pipe::converse(NodeLink& link, ByteView pass) {
   // The node has a limit of its own for a login. This one is for a node that has frozen.
   const Instant deadline = now() + 2 * commons_.options.login_timeout;
   const bool resumes = has_begun_;
-  TRY(greet(link, deadline));
+  TRY(greet(link, pass, deadline));
   while (true) {
     const Frame frame = TRY(link.read(is_welcome_ ? kNever : deadline));
     const FrameHead::Kind kind = frame.head.kind;
@@ -250,9 +251,10 @@ Result<> Pipe::take(const Frame& frame) {
     changed_.notify_all();
   }
   if (head.place.answered != 0) place_ = head.place;
-  if (!std::exchange(has_begun_, true)) takes_requests_ = true;
-  owes_frame_ = owes_frame_ || head.wants_acknowledgement != 0;
-  pump_aside();
+  const bool is_first = !std::exchange(has_begun_, true);
+  if (is_first) takes_requests_ = true;
+  if (head.wants_acknowledgement != 0) owes_frame_ = true;
+  if (is_first || head.wants_acknowledgement != 0) pump_soon(lock);
   return {};
 }
 
@@ -260,7 +262,7 @@ Result<> Pipe::welcome(ByteView body) {
   pgwire::Welcome welcome = TRY(decode_fields<pgwire::Welcome>(body));
   is_welcome_ = true;
   Counters& counters = commons_.counters;
-  const MutexLock lock(mutex_);
+  MutexLock lock(mutex_);
   session_id_ = welcome.session_id;
   changed_.notify_all();
   if (!std::exchange(is_logged_in_, true)) {
@@ -277,13 +279,13 @@ Result<> Pipe::welcome(ByteView body) {
   sent_ = requests_.begin();
   takes_requests_ = true;
   owes_frame_ = has_hung_up_;
-  pump_aside();
+  pump_soon(lock);
   return {};
 }
 
-void Pipe::pump(MutexLock& lock) NOT_ANALYSED {
+void Pipe::pump(MutexLock& lock, std::uint64_t most_frames) NOT_ANALYSED {
   if (std::exchange(is_pumping_, true)) return;
-  while (takes_requests_ && (sent_ < requests_.end() || owes_frame_)) {
+  while (takes_requests_ && (sent_ < requests_.end() || owes_frame_) && most_frames-- != 0) {
     const ByteView bytes = requests_.from(std::max(sent_, requests_.begin())).substr(0, kReadBytes);
     sent_ += bytes.size();
     const pgwire::RequestHead head{.bytes = static_cast<std::uint32_t>(bytes.size()),
@@ -304,6 +306,11 @@ void Pipe::pump(MutexLock& lock) NOT_ANALYSED {
     if (!written && link == link_) takes_requests_ = false;
   }
   is_pumping_ = false;
+}
+
+void Pipe::pump_soon(MutexLock& lock) {
+  if (requests_.end() - sent_ <= kBytesThatNeverWait) pump(lock, 1);
+  pump_aside();
 }
 
 void Pipe::pump_aside() {
@@ -397,7 +404,7 @@ void Pipe::cancel_if_matches(std::uint32_t session_id, std::uint32_t secret) {
   lock.unlock();
   const auto link = NodeLink::connect(node, commons_.budget);
   const Instant deadline = now() + kCancelTime;
-  if (link && (*link)->greet(commons_.options.tls.get(), hello, {}, deadline))
+  if (link && (*link)->greet(commons_.options.tls.get(), hello, deadline))
     std::ignore = (*link)->read(deadline);
 }
 

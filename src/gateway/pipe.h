@@ -41,9 +41,9 @@ class Pipe final : public Passage, public std::enable_shared_from_this<Pipe> {
   // Until a link has had the session and has ended. kNotNow at the deadline.
   [[nodiscard]] End find_node(Instant deadline);
   [[nodiscard]] End use(const Target& target);
-  [[nodiscard]] Result<End> converse(NodeLink& link);
+  [[nodiscard]] Result<End> converse(NodeLink& link, ByteView pass);
   [[nodiscard]] bool suspects_request() const REQUIRES(mutex_);
-  [[nodiscard]] Result<> greet(NodeLink& link, Instant deadline);
+  [[nodiscard]] Result<> greet(NodeLink& link, ByteView pass, Instant deadline);
   [[nodiscard]] Result<> take(const Frame& frame);
   [[nodiscard]] Result<> welcome(ByteView body);
   [[nodiscard]] Result<> change_state(ByteView changes);
@@ -53,9 +53,11 @@ class Pipe final : public Passage, public std::enable_shared_from_this<Pipe> {
 
   void read_client();
   // Sends all that the node lacks, unless another task is doing so.
-  void pump(MutexLock& lock) REQUIRES(mutex_);
+  void pump(MutexLock& lock, std::uint64_t most_frames = UINT64_MAX) REQUIRES(mutex_);
   // For run()'s task, which must not wait for a node that is waiting for it to read.
   void pump_aside() REQUIRES(mutex_);
+  // The same, when the link is new or the node is reading. A little then needs no task of its own.
+  void pump_soon(MutexLock& lock) REQUIRES(mutex_);
   void hang_up(std::optional<sql::Diagnostic> farewell) REQUIRES(mutex_);
   [[nodiscard]] bool is_at_rest() const REQUIRES(mutex_);
 

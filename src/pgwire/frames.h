@@ -2,6 +2,9 @@
 //
 // The gateway opens with kGatewayRequest, and gets 'S' and a handshake, or 'N'. It sends a Hello, with its
 // size before it. From then on each side sends only frames.
+//
+// After a failover all sessions shake hands at once. So a link that resumes opens with kGatewayPassRequest,
+// and shows the pass from the node's Word in place of a certificate. A pass is good for nothing else.
 #pragma once
 
 #include "base/fields.h"
@@ -104,6 +107,7 @@ struct Word {
   Bytes primary;
   std::vector<Bytes> members;  // Their addresses for clients.
   Lsn log_end;                 // If it leads.
+  Bytes pass;                  // See GatewayIdentity.
 
   bool operator==(const Word&) const = default;
 };
@@ -133,6 +137,7 @@ template <>
 inline constexpr auto kFields<pgwire::Word> =
     std::tuple{Field{1, &pgwire::Word::timeline_led}, Field{2, &pgwire::Word::serves},
                Field{3, &pgwire::Word::timeline},     Field{4, &pgwire::Word::primary},
-               Field{5, &pgwire::Word::members},      Field{6, &pgwire::Word::log_end}};
+               Field{5, &pgwire::Word::members},      Field{6, &pgwire::Word::log_end},
+               Field{7, &pgwire::Word::pass}};
 
 }  // namespace tideline

@@ -5,14 +5,17 @@
 namespace tideline::pgwire {
 namespace {
 
-Result<Greeting> read_greeting(Link& link, const TlsContext* tls, HandshakeQueue& queue, Instant& deadline) {
+Result<Greeting> read_greeting(Link& link, GatewayProof proof, const TlsContext* tls, HandshakeQueue& queue,
+                               Instant& deadline) {
   Stream& stream = link.stream();
   Greeting greeting;
   TRY(stream.write(tls != nullptr ? "S" : "N", deadline));
   if (tls != nullptr) {
     TRY(stream.await_input(deadline));
-    if (!await_turn(link, queue, deadline)) return fail(ErrorCode::kUnavailable, "the gateway has hung up");
-    greeting.gateway = TRY(stream.accept_gateway_tls(*tls, deadline));
+    // A pass takes no turn: it is cheap, and its client is waiting to pay.
+    if (proof == GatewayProof::kCertificate && !await_turn(link, queue, deadline))
+      return fail(ErrorCode::kUnavailable, "the gateway has hung up");
+    greeting.gateway = TRY(stream.accept_gateway_tls(*tls, proof, deadline));
   }
   std::array<char, sizeof(std::uint32_t)> size{};
   TRY(stream.read_exactly(size, deadline));
@@ -20,6 +23,8 @@ Result<Greeting> read_greeting(Link& link, const TlsContext* tls, HandshakeQueue
   Bytes hello(load<std::uint32_t>(size.data()), '\0');
   TRY(stream.read_exactly(hello, deadline));
   greeting.hello = TRY(decode_fields<Hello>(hello));
+  if (proof == GatewayProof::kPass && greeting.hello.purpose != Hello::Purpose::kResume)
+    return fail(ErrorCode::kDenied, "a pass is only for resuming");
   return greeting;
 }
 
@@ -29,7 +34,8 @@ std::unexpected<Diagnostic> not_now(std::string_view reason) {
   return fatal(sql::sqlstate::kCannotConnectNow, std::string(reason));
 }
 
-Outcome<Greeting> greet_gateway(Link& link, const TlsContext* tls, HandshakeQueue& queue, Instant& deadline) {
+Outcome<Greeting> greet_gateway(Link& link, GatewayProof proof, const TlsContext* tls, HandshakeQueue& queue,
+                                Instant& deadline) {
   // Bytes that came before the handshake would pass for encrypted ones.
   if (!link.inbox().empty())
     return fatal(sql::sqlstate::kProtocolViolation, "received unencrypted data after a gateway's request");
@@ -37,7 +43,7 @@ Outcome<Greeting> greet_gateway(Link& link, const TlsContext* tls, HandshakeQueu
     return fatal(sql::sqlstate::kInvalidAuthorization,
                  "this node has no certificate, so it takes gateways only over loopback");
   }
-  Result<Greeting> greeting = read_greeting(link, tls, queue, deadline);
+  Result<Greeting> greeting = read_greeting(link, proof, tls, queue, deadline);
   if (!greeting) {
     link.stream().shutdown();
     return not_now(greeting.error().message);

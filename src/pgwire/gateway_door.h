@@ -13,8 +13,8 @@ struct Greeting {
 };
 
 // After kGatewayRequest. From then on the link sends frames.
-[[nodiscard]] Outcome<Greeting> greet_gateway(Link& link, const TlsContext* tls, HandshakeQueue& queue,
-                                              Instant& deadline);
+[[nodiscard]] Outcome<Greeting> greet_gateway(Link& link, GatewayProof proof, const TlsContext* tls,
+                                              HandshakeQueue& queue, Instant& deadline);
 
 // Has the gateway try again, here or elsewhere.
 [[nodiscard]] std::unexpected<Diagnostic> not_now(std::string_view reason);

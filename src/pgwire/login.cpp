@@ -107,7 +107,8 @@ Outcome<Opening> read_opening(Link& link, const TlsContext* tls, HandshakeQueue&
       if (!in.finish()) return fatal(kProtocolViolation, "invalid cancel request");
       return request;
     }
-    if (code == kGatewayRequest && !encrypted) return GatewayRequest{};
+    if (code == kGatewayRequest && !encrypted) return GatewayRequest{GatewayProof::kCertificate};
+    if (code == kGatewayPassRequest && !encrypted) return GatewayRequest{GatewayProof::kPass};
     const bool wants_tls = code == kTlsRequest && !std::exchange(asked_for_tls, true);
     const bool wants_gss = code == kGssRequest && !std::exchange(asked_for_gss, true);
     if (wants_tls && tls != nullptr) {

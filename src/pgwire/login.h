@@ -22,7 +22,9 @@ struct StartupPacket {
   ByteView bytes;  // Valid until the next read.
   bool encrypted = false;
 };
-struct GatewayRequest {};
+struct GatewayRequest {
+  GatewayProof proof;
+};
 
 using Opening = std::variant<StartupPacket, CancelRequest, GatewayRequest>;
 

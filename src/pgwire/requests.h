@@ -53,7 +53,9 @@ inline constexpr std::uint32_t kProtocolVersion = 3U << 16;
 inline constexpr std::uint32_t kCancelRequest = (1234U << 16) | 5678U;
 inline constexpr std::uint32_t kTlsRequest = (1234U << 16) | 5679U;
 inline constexpr std::uint32_t kGssRequest = (1234U << 16) | 5680U;
-inline constexpr std::uint32_t kGatewayRequest = (1234U << 16) | 7700U;  // Tideline's own. See frames.h.
+// These two are Tideline's own. See frames.h.
+inline constexpr std::uint32_t kGatewayRequest = (1234U << 16) | 7700U;
+inline constexpr std::uint32_t kGatewayPassRequest = (1234U << 16) | 7701U;
 
 struct Startup {
   sql::Login login;

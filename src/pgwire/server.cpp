@@ -216,7 +216,8 @@ class ClientServer final : public Server {
     Instant deadline = now() + options_.login_timeout;
     const Opening opening = TRY(read_opening(link, options_.tls.get(), handshakes_, deadline));
     if (const auto* request = std::get_if<CancelRequest>(&opening)) return cancel(*request);
-    if (std::holds_alternative<GatewayRequest>(opening)) return serve_gateway(visit, deadline);
+    if (const auto* request = std::get_if<GatewayRequest>(&opening))
+      return serve_gateway(visit, request->proof, deadline);
     const sql::Login login =
         TRY(accept_startup(link, std::get<StartupPacket>(opening).bytes, link.stream().peer().to_string()));
     sql::Engine* engine = TRY(use_engine(link));
@@ -234,13 +235,13 @@ class ClientServer final : public Server {
     return {};
   }
 
-  Outcome<> serve_gateway(Visit& visit, Instant deadline) {
+  Outcome<> serve_gateway(Visit& visit, GatewayProof proof, Instant deadline) {
     using enum Hello::Purpose;
     Link& link = visit.link;
-    const auto [gateway, hello] = TRY(greet_gateway(link, options_.tls.get(), handshakes_, deadline));
+    const auto [gateway, hello] = TRY(greet_gateway(link, proof, options_.tls.get(), handshakes_, deadline));
     if (hello.purpose == kCancel) return cancel({hello.session_id, hello.cancel_secret});
     if (const std::scoped_lock lock(mutex_); !facts_) return not_now(reason_);
-    if (hello.purpose == kWatch) return keep_informed(visit);
+    if (hello.purpose == kWatch) return keep_informed(visit, gateway.pass);
     if (hello.purpose > kWatch)
       return fatal(sql::sqlstate::kFeatureNotSupported, "the gateway is of a later release");
 
@@ -309,7 +310,7 @@ class ClientServer final : public Server {
     return engine.tickets() != nullptr ? engine.tickets()->timeline_led() : 0;
   }
 
-  Outcome<> keep_informed(Visit& visit) {
+  Outcome<> keep_informed(Visit& visit, const Bytes& pass) {
     std::unique_lock lock(mutex_);
     if (watchers_ >= std::min(kMaxWatchers, (most_links_ - most_sessions_) / 2))
       return not_now("too many gateways are watching this node");
@@ -320,7 +321,7 @@ class ClientServer final : public Server {
     for (Instant due; visit.link.closing() == Link::Closing::kNo;) {
       lock.unlock();
       const ShardFacts facts = facts_();
-      Word word{.timeline = facts.timeline, .primary = facts.primary.to_string()};
+      Word word{.timeline = facts.timeline, .primary = facts.primary.to_string(), .pass = pass};
       for (const Address& member : facts.members) word.members.push_back(member.to_string());
       lock.lock();
       word.serves = open_;

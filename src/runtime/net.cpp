@@ -133,10 +133,15 @@ class TcpStream final : public Stream {
     tls_ = TRY(net::TlsChannel::start(socket_, tls, nullptr, deadline, received));
     return {};
   }
-  Result<GatewayIdentity> accept_gateway_tls(const TlsContext& tls, Instant deadline) override {
+  Result<GatewayIdentity> accept_gateway_tls(const TlsContext& tls, GatewayProof proof,
+                                             Instant deadline) override {
     GatewayIdentity identity;
-    tls_ = TRY(net::TlsChannel::accept_gateway(socket_, tls, deadline, identity));
+    tls_ = TRY(net::TlsChannel::accept_gateway(socket_, tls, proof, deadline, identity));
     return identity;
+  }
+  Result<> start_tls_with_pass(const TlsContext& tls, ByteView pass, Instant deadline) override {
+    tls_ = TRY(net::TlsChannel::show_pass(socket_, tls, pass, deadline));
+    return {};
   }
   [[nodiscard]] Bytes channel_binding() const override { return tls_ ? tls_->binding() : Bytes(); }
 

@@ -51,8 +51,11 @@ inline constexpr std::string_view kGatewayNamePrefix = "gateway:";
 // What a gateway has proved in its handshake.
 struct GatewayIdentity {
   std::string name;
-  Bytes channel_binding;  // As the gateway's own clients see it.
+  Bytes channel_binding;  // As the gateway's own clients see it. These two are empty if it showed a pass.
+  // A secret with which it can shake hands with this process again, at a fraction of the cost.
+  Bytes pass;
 };
+enum class GatewayProof : bool { kCertificate, kPass };
 
 // One thread may read while another writes, under TLS too. A closed or broken connection is
 // kUnavailable, and a passed deadline kTimeout.
@@ -70,9 +73,15 @@ class Stream {
                                                    Instant /*deadline*/) {
     return fail(ErrorCode::kUnsupported, "this stream has no TLS");
   }
-  // Fails unless the client shows a gateway's certificate from the authority.
+  // Fails unless the client shows a gateway's certificate from the authority, or a pass.
   [[nodiscard]] virtual Result<GatewayIdentity> accept_gateway_tls(const TlsContext& /*tls*/,
+                                                                   GatewayProof /*proof*/,
                                                                    Instant /*deadline*/) {
+    return fail(ErrorCode::kUnsupported, "this stream has no TLS");
+  }
+  // Fails unless the server is the process that gave the pass.
+  [[nodiscard]] virtual Result<> start_tls_with_pass(const TlsContext& /*tls*/, ByteView /*pass*/,
+                                                     Instant /*deadline*/) {
     return fail(ErrorCode::kUnsupported, "this stream has no TLS");
   }
   // On the server's side: RFC 5929's tls-server-end-point. Empty without TLS, or if the certificate has none.

@@ -39,7 +39,10 @@ class TlsChannel {
                                                    const std::string* server_host, Instant deadline,
                                                    ByteView received = {});
   static Result<std::unique_ptr<TlsChannel>> accept_gateway(const Socket& socket, const TlsContext& tls,
-                                                            Instant deadline, GatewayIdentity& identity);
+                                                            GatewayProof proof, Instant deadline,
+                                                            GatewayIdentity& identity);
+  static Result<std::unique_ptr<TlsChannel>> show_pass(const Socket& socket, const TlsContext& tls,
+                                                       ByteView pass, Instant deadline);
   virtual ~TlsChannel() = default;
 
   [[nodiscard]] virtual Bytes binding() = 0;

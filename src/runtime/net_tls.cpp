@@ -7,6 +7,8 @@
 
 #include <mutex>
 
+#include "base/crypto.h"
+#include "base/ids.h"
 #include "base/openssl.h"
 #include "runtime/net_identity.h"
 #include "runtime/net_socket.h"
@@ -49,9 +51,15 @@ class OpenSslContext final : public TlsContext {
     return certificate != nullptr && X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0;
   }
 
+  // A pass is TLS 1.3's pre-shared key, and then its identity, which is the gateway's name.
+  [[nodiscard]] Bytes pass_for(std::string_view gateway) const {
+    return hmac_sha256(secret_of_passes_, gateway).append(gateway);
+  }
+
   const std::uint64_t records_per_key;
 
  private:
+  const Bytes secret_of_passes_ = random_bytes(kSha256Bytes);
   mutable Mutex mutex_;
   Settings settings_;  // Guarded by mutex_.
 };
@@ -124,10 +132,27 @@ Bytes binding_of(X509* certificate) {
   return digest;
 }
 
+// Null on failure.
+SSL_SESSION* session_with_pass(SSL* ssl, ByteView pass) {
+  constexpr std::array<unsigned char, 2> kAes256GcmSha384{0x13, 0x02};
+  Owned<SSL_SESSION, SSL_SESSION_free> session(SSL_SESSION_new());
+  const SSL_CIPHER* cipher = SSL_CIPHER_find(ssl, kAes256GcmSha384.data());
+  const bool made =
+      session && cipher != nullptr && pass.size() > kSha256Bytes &&
+      SSL_SESSION_set1_master_key(session.get(), reinterpret_cast<const unsigned char*>(pass.data()),
+                                  kSha256Bytes) == 1 &&
+      SSL_SESSION_set_cipher(session.get(), cipher) == 1 &&
+      SSL_SESSION_set_protocol_version(session.get(), TLS1_3_VERSION) == 1;
+  return made ? session.release() : nullptr;
+}
+
 class OpenSslChannel final : public net::TlsChannel {
  public:
   OpenSslChannel(const Socket& socket, const OpenSslContext& tls, ByteView received)
-      : wire_{socket, Bytes(received)}, ssl_(tls.new_connection()), records_per_key_(tls.records_per_key) {
+      : context_(tls),
+        wire_{socket, Bytes(received)},
+        ssl_(tls.new_connection()),
+        records_per_key_(tls.records_per_key) {
     BIO* bio = BIO_new(socket_method());
     CHECK(ssl_ && bio != nullptr);
     BIO_set_data(bio, &wire_);
@@ -153,14 +178,47 @@ class OpenSslChannel final : public net::TlsChannel {
   }
 
   // Its certificate is only for servers, since one for clients would open etcd.
-  Result<GatewayIdentity> accept_gateway(Instant deadline) {
+  Result<GatewayIdentity> accept_certified_gateway(Instant deadline) {
     SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
     SSL_set_purpose(ssl_.get(), X509_PURPOSE_SSL_SERVER);
     TRY(accept(deadline));
     X509* certificate = SSL_get0_peer_certificate(ssl_.get());
-    GatewayIdentity identity{gateway_name_in(certificate), binding_of(certificate)};
-    if (identity.name.empty()) return fail(ErrorCode::kDenied, "the certificate is not a gateway's");
-    return identity;
+    const std::string name = gateway_name_in(certificate);
+    if (name.empty()) return fail(ErrorCode::kDenied, "the certificate is not a gateway's");
+    return GatewayIdentity{name, binding_of(certificate), context_.pass_for(name)};
+  }
+
+  // A client may offer many names, and only the first is tried. So it is the one that was proved.
+  Result<GatewayIdentity> accept_pass(Instant deadline) {
+    expect_pass();
+    SSL_set_psk_find_session_callback(
+        ssl_.get(), [](SSL* ssl, const unsigned char* name, std::size_t size, SSL_SESSION** found) {
+          auto& self = *static_cast<OpenSslChannel*>(SSL_get_app_data(ssl));
+          const Bytes pass = self.context_.pass_for({reinterpret_cast<const char*>(name), size});
+          if (self.pass_.empty()) self.pass_ = pass;
+          if (self.pass_ != pass) return 0;
+          *found = session_with_pass(ssl, self.pass_);
+          return 1;
+        });
+    TRY(accept(deadline));
+    TRY(require_pass());
+    return GatewayIdentity{.name = pass_.substr(kSha256Bytes)};
+  }
+
+  Result<> show_pass(ByteView pass, Instant deadline) {
+    expect_pass();
+    pass_ = pass;
+    SSL_set_psk_use_session_callback(
+        ssl_.get(), [](SSL* ssl, const EVP_MD* /*hash*/, const unsigned char** name, std::size_t* size,
+                       SSL_SESSION** made) {
+          const ByteView shown = static_cast<OpenSslChannel*>(SSL_get_app_data(ssl))->pass_;
+          if ((*made = session_with_pass(ssl, shown)) == nullptr) return 0;
+          *name = reinterpret_cast<const unsigned char*>(&shown[kSha256Bytes]);
+          *size = shown.size() - kSha256Bytes;
+          return 1;
+        });
+    TRY(retry(deadline, [&] { return SSL_connect(ssl_.get()); }));
+    return require_pass();
   }
 
   Result<> accept(Instant deadline) {
@@ -216,6 +274,18 @@ class OpenSslChannel final : public net::TlsChannel {
   }
 
  private:
+  // Without a certificate, no other kind of handshake can begin.
+  void expect_pass() {
+    SSL_certs_clear(ssl_.get());
+    SSL_set_min_proto_version(ssl_.get(), TLS1_3_VERSION);
+    SSL_set_ciphersuites(ssl_.get(), "TLS_AES_256_GCM_SHA384");
+    SSL_set_app_data(ssl_.get(), this);
+  }
+  Result<> require_pass() {
+    if (SSL_session_reused(ssl_.get()) == 1 && pass_.size() > kSha256Bytes) return {};
+    return fail(ErrorCode::kDenied, "the handshake did not use the gateway's pass");
+  }
+
   // Then a first try at reading would be a wasted system call.
   bool expects_to_wait() {
     const std::lock_guard lock(mutex_);
@@ -283,6 +353,8 @@ class OpenSslChannel final : public net::TlsChannel {
     }
   }
 
+  const OpenSslContext& context_;  // These two are only for the handshake.
+  Bytes pass_;
   Mutex mutex_;  // Guards the next two.
   Wire wire_;
   Owned<SSL, SSL_free> ssl_;
@@ -371,11 +443,21 @@ Result<std::unique_ptr<net::TlsChannel>> net::TlsChannel::start(const Socket& so
 
 Result<std::unique_ptr<net::TlsChannel>> net::TlsChannel::accept_gateway(const Socket& socket,
                                                                          const TlsContext& tls,
-                                                                         Instant deadline,
+                                                                         GatewayProof proof, Instant deadline,
                                                                          GatewayIdentity& identity) {
   auto channel =
       std::make_unique<OpenSslChannel>(socket, dynamic_cast<const OpenSslContext&>(tls), ByteView());
-  identity = TRY(channel->accept_gateway(deadline));
+  identity = TRY(proof == GatewayProof::kPass ? channel->accept_pass(deadline)
+                                              : channel->accept_certified_gateway(deadline));
+  return channel;
+}
+
+Result<std::unique_ptr<net::TlsChannel>> net::TlsChannel::show_pass(const Socket& socket,
+                                                                    const TlsContext& tls, ByteView pass,
+                                                                    Instant deadline) {
+  auto channel =
+      std::make_unique<OpenSslChannel>(socket, dynamic_cast<const OpenSslContext&>(tls), ByteView());
+  TRY(channel->show_pass(pass, deadline));
   return channel;
 }
 
