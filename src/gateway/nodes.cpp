@@ -106,19 +106,36 @@ void Nodes::note(Node& node, Result<pgwire::Word> word) {
   follow_members();
   Lsn log_end;
   const std::optional<Target> primary = choose_primary(log_end);
-  const bool is_new = std::exchange(primary_, primary) != primary && primary;
+  if (primary && std::ranges::count(primaries_, *primary) == 0) primaries_.push_back(*primary);
+  const Target* kept = primary ? &*std::ranges::find(primaries_, *primary) : nullptr;
+  const bool is_new = primary_.exchange(kept) != kept && primary;
   changed_.notify_all();
   lock.unlock();
+  if (is_new) {
+    ++news_;
+    futex_wake(&news_);
+  }
   if (fell_silent) events_.on_silence(node.address);
   if (!is_new) return;
   report_info("gateway.primary", "{} leads timeline {}", primary->address.to_string(), primary->timeline);
   events_.on_new_primary(primary->timeline, log_end);
 }
 
+const Target* Nodes::await_news(Instant deadline, const std::stop_token& stop,
+                                const std::function<bool(const Target*)>& is_wanted) {
+  // A stop is noticed late, since waking for it would wake all the others too.
+  constexpr Duration kStopCheckInterval = 500ms;
+  while (true) {
+    const std::uint32_t seen = news_;
+    const Target* primary = primary_;
+    if (is_wanted(primary) || stop.stop_requested() || now() >= deadline) return primary;
+    futex_wait(news_, seen, std::min(deadline, now() + kStopCheckInterval));
+  }
+}
+
 std::optional<Target> Nodes::await_primary(Instant deadline, const std::stop_token& stop) {
-  MutexLock lock(mutex_);
-  changed_.wait_until(lock, stop, deadline, [this]() REQUIRES(mutex_) { return primary_.has_value(); });
-  return stop.stop_requested() ? std::nullopt : primary_;
+  const Target* primary = await_news(deadline, stop, [](const Target* found) { return found != nullptr; });
+  return primary == nullptr || stop.stop_requested() ? std::nullopt : std::optional(*primary);
 }
 
 std::optional<Target> Nodes::await_standby(Instant deadline, const std::stop_token& stop) {
@@ -128,22 +145,20 @@ std::optional<Target> Nodes::await_standby(Instant deadline, const std::stop_tok
     for (const Node& node : nodes_) {
       if (node.word && node.word->serves && node.word->timeline_led == 0) serving.push_back({node.address});
     }
-    return !serving.empty() || primary_.has_value();
+    return !serving.empty() || primary_ != nullptr;
   });
   if (stop.stop_requested()) return std::nullopt;
-  return serving.empty() ? primary_ : serving[turn_++ % serving.size()];
+  return serving.empty() ? primary() : serving[turn_++ % serving.size()];
 }
 
 void Nodes::await_other_than(const Target& tried, Instant deadline, const std::stop_token& stop) {
-  MutexLock lock(mutex_);
-  changed_.wait_until(lock, stop, deadline, [&]() REQUIRES(mutex_) {
-    return tried.timeline != 0 && primary_ && primary_ != tried;
-  });
+  await_news(deadline, stop,
+             [&](const Target* found) { return tried.timeline != 0 && found != nullptr && *found != tried; });
 }
 
 std::optional<Target> Nodes::primary() const {
-  const MutexLock lock(mutex_);
-  return primary_;
+  const Target* primary = primary_;
+  return primary != nullptr ? std::optional(*primary) : std::nullopt;
 }
 
 std::size_t Nodes::heard() const {

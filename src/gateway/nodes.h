@@ -58,6 +58,9 @@ class Nodes {
   void watch(Node& node, const std::stop_token& stop);
   [[nodiscard]] Result<> listen_to(Node& node, const std::stop_token& stop);
   void note(Node& node, Result<pgwire::Word> word);
+  // The primary, as soon as `is_wanted` takes it, and otherwise at the deadline or a stop.
+  const Target* await_news(Instant deadline, const std::stop_token& stop,
+                           const std::function<bool(const Target*)>& is_wanted);
   void follow_members() REQUIRES(mutex_);
   [[nodiscard]] std::optional<Target> choose_primary(Lsn& log_end) const REQUIRES(mutex_);
 
@@ -66,7 +69,11 @@ class Nodes {
   const Events events_;
   mutable Mutex mutex_;
   CondVar changed_;
-  std::optional<Target> primary_ GUARDED_BY(mutex_);
+  // Thousands of sessions wake at once for a new primary, and would queue for a mutex. So they read it
+  // without.
+  std::list<Target> primaries_ GUARDED_BY(mutex_);  // All that there have been.
+  std::atomic<const Target*> primary_ = nullptr;
+  std::atomic<std::uint32_t> news_ = 0;  // Rises after each change of that.
   std::size_t turn_ GUARDED_BY(mutex_) = 0;
   bool is_closing_ GUARDED_BY(mutex_) = false;
   std::list<Node> nodes_ GUARDED_BY(mutex_);

@@ -202,12 +202,14 @@ class SqlEngine final : public Engine {
       last_id_ = last_id_ % kMaxSessionId + 1;
     } while (sessions_.contains(last_id_));
     const std::uint32_t id = last_id_;
+    lock.unlock();  // After a failover, thousands come here at once.
     auto session = std::make_unique<Connection>(services_, statements_, slow_log_, options_, id, login,
                                                 client, [this, id] {
                                                   const std::scoped_lock closing(mutex_);
                                                   sessions_.erase(id);
                                                   counted_.erase(id);
                                                 });
+    lock.lock();
     sessions_[id] = session.get();
     lock.unlock();
     Outcome<> logged_in = session->log_in(login);

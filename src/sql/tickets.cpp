@@ -32,15 +32,13 @@ std::uint64_t Tickets::timeline_led() const { return services_.leads() ? timelin
 Lsn Tickets::log_end() const { return services_.database.cache().applied(); }
 
 void Tickets::lead(std::uint64_t timeline, Bytes era) {
-  const MutexLock lock(mutex_);
-  timeline_ = timeline;
   era_ = std::move(era);
+  timeline_ = timeline;
 }
 
 // A page number comes first in a secret. It is known only after the claim, so it is left out here.
-Bytes Tickets::digest(ByteView secret, const Holder& holder) {
+Bytes Tickets::digest(ByteView secret, const Holder& holder) const {
   Bytes all;
-  const MutexLock lock(mutex_);
   Encoder(all).put_sized(secret.substr(sizeof(PageNumber))).put_sized(holder.gateway).put_sized(era_);
   return sha256(all);
 }

@@ -1,11 +1,12 @@
 // A ticket is a secret that a gateway gets at a login. With it, and no password, it resumes that session.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 
 #include "base/ids.h"
-#include "runtime/sync.h"
+#include "runtime/clock.h"
 #include "sql/client.h"
 
 namespace tideline::txn {
@@ -66,12 +67,11 @@ class Tickets {
 
  private:
   [[nodiscard]] Result<txn::Receipts*> receipts_for_writing() const;
-  [[nodiscard]] Bytes digest(ByteView secret, const Holder& holder);
+  [[nodiscard]] Bytes digest(ByteView secret, const Holder& holder) const;
 
   Services& services_;
   std::atomic<std::uint64_t> timeline_ = 0;
-  Mutex mutex_;
-  Bytes era_ GUARDED_BY(mutex_);
+  Bytes era_;  // Read only once sessions may write, and never changed after that.
 };
 
 }  // namespace tideline::sql

@@ -360,6 +360,8 @@ def test_tls_binds_the_login_and_the_certificate_opens_nothing_else(machines, sp
         False,
         False,
     ]
+    with_a_pass = (struct.pack(">II", 8, 1234 << 16 | 7701), watch[1])
+    assert not is_answered(node, home / "secrets", *with_a_pass)
     health = (b"", b"GET /health HTTP/1.0\r\n\r\n")
     assert [is_answered(node + 3, each, *health) for each in (home / "secrets", operator)] == [False, True]
 
