@@ -37,17 +37,13 @@ class OpenSslContext final : public TlsContext {
   Result<> reload(const TlsFiles& files) override {
     Settings loaded = TRY(load_settings(files));
     const std::lock_guard lock(mutex_);
-    settings_.swap(loaded);
+    newest_ = all_settings_.emplace_back(std::move(loaded)).get();
     return {};
   }
   // It keeps the settings that it began with.
-  [[nodiscard]] SSL* new_connection() const {
-    const std::lock_guard lock(mutex_);
-    return SSL_new(settings_.get());
-  }
+  [[nodiscard]] SSL* new_connection() const { return SSL_new(newest_); }
   [[nodiscard]] bool has_ended() const {
-    const std::lock_guard lock(mutex_);
-    const X509* certificate = SSL_CTX_get0_certificate(settings_.get());
+    const X509* certificate = SSL_CTX_get0_certificate(newest_);
     return certificate != nullptr && X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0;
   }
 
@@ -60,8 +56,10 @@ class OpenSslContext final : public TlsContext {
 
  private:
   const Bytes secret_of_passes_ = random_bytes(kSha256Bytes);
-  mutable Mutex mutex_;
-  Settings settings_;  // Guarded by mutex_.
+  // After a failover, thousands of handshakes would queue for a mutex here. So none is ever freed.
+  Mutex mutex_;
+  std::vector<Settings> all_settings_;  // Guarded by mutex_.
+  std::atomic<SSL_CTX*> newest_ = nullptr;
 };
 
 struct Wire {
