@@ -46,7 +46,7 @@ class Conversation final : public sql::Client {
   Result<> copy_both_hang_up() override;
   [[nodiscard]] std::uint64_t arrivals() const override { return link_.inbox().arrivals(); }
   void send_overdue(Instant working_since) override;
-  [[nodiscard]] sql::Relay* relay() override { return resumable_.get(); }
+  [[nodiscard]] sql::Relay* relay() override { return session_ ? resumable_.get() : nullptr; }
   void disconnect() override;
 
  private:

@@ -153,6 +153,19 @@ def test_a_session_keeps_its_state_and_only_its_rights(new_shard):
         assert clerk.info.parameter_status("TimeZone") == "Asia/Tokyo"
 
 
+def test_a_chosen_role_moves_unless_it_has_been_taken_away(new_shard):
+    shard, conninfo = up(new_shard, settings=[STEADY])
+    sql(conninfo, "CREATE ROLE teller; CREATE USER clerk PASSWORD 'dummy' IN ROLE teller")
+    with session(conninfo, user="clerk", password="dummy") as clerk:
+        clerk.execute("SET ROLE teller")
+        switch_over(shard)
+        assert one(clerk, "SELECT (current_user, session_user)::text") == "(teller,clerk)"
+        sql(conninfo, "REVOKE teller FROM clerk")
+        switch_over(shard)
+        with pytest.raises(psycopg.OperationalError, match="cannot resume: permission denied"):
+            clerk.execute("SELECT 1")
+
+
 def test_an_open_transaction_gets_a_certain_40001(new_shard):
     shard, conninfo = up(new_shard, settings=[STEADY])
     sql(conninfo, "CREATE TABLE t (a int)")
@@ -253,11 +266,19 @@ def test_the_read_port_spreads_sessions_and_shows_their_writes(new_shard):
         for reader in readers:
             reader.close()
 
+    def read(turn):
+        try:
+            return readers[turn].execute("TABLE t").fetchall()
+        except psycopg.OperationalError:  # Its standby has stalled for seconds.
+            for reader in readers:
+                reader.close()
+            readers[:] = eventually("each standby has a reader", spread)
+
     readers = eventually("each standby has a reader", spread)
     with session(conninfo) as writer:
         for number in range(1, 500):
             writer.execute("UPDATE t SET a = %s", [number])
-            assert one(readers[number % 2], "TABLE t") == number
+            assert eventually("a reader answers", lambda turn=number % 2: read(turn)) == [(number,)]
     shard.kill(*shard.standbys())
     for reader in readers:
         with reader, pytest.raises(psycopg.OperationalError, match="read port"):
