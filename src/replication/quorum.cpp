@@ -30,11 +30,6 @@ void Quorum::count(std::vector<std::string> members, std::function<void(Lsn)> sa
   if (only_self_ && !confirmed_.closed()) confirmed_.raise(Lsn(newest_ticket()));
 }
 
-void Quorum::allow_late_marks(bool allowed) {
-  const std::lock_guard lock(mutex_);
-  late_marks_allowed_ = allowed;
-}
-
 bool Quorum::awaits(const std::string& seat) const {
   const std::lock_guard lock(mutex_);
   return counted_.empty() || contains(counted_, seat);

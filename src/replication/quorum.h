@@ -18,9 +18,9 @@ class Quorum {
 
   // With `saving_alone`, the local flush alone saves; see LogSender::count_only_self().
   void count(std::vector<std::string> members, std::function<void(Lsn)> saving_alone);
-  void allow_late_marks(bool allowed);
-  // Whether the counted members should let their marks wait, as this node's log does.
-  [[nodiscard]] bool marks_late() const { return marks_late_; }
+  void allow_late_marks(bool allowed) { late_marks_allowed_ = allowed; }
+  // Whether a standby should let its marks wait. One that commits wait for does as this node's log does.
+  [[nodiscard]] bool marks_late(bool awaited) const { return awaited ? marks_late_ : late_marks_allowed_; }
   void rule_out(std::vector<std::string> streams);
   // Whether a commit or a promotion may be waiting for this standby.
   [[nodiscard]] bool awaits(const std::string& seat) const;
@@ -82,6 +82,7 @@ class Quorum {
   const Lsn timeline_start_;
   std::atomic<std::uint64_t> newest_ticket_ = 0;
   std::atomic<bool> only_self_ = false;
+  std::atomic<bool> late_marks_allowed_ = false;
   std::atomic<bool> marks_late_ = false;
   Watermark confirmed_;  // Counts tickets, not bytes. Closed with the quorum.
 
@@ -92,7 +93,6 @@ class Quorum {
   std::vector<std::string> counted_;
   std::function<void(Lsn)> saving_alone_;
   std::vector<std::string> ruled_out_;
-  bool late_marks_allowed_ = false;
   MarkTiming mark_timing_;
 };
 

@@ -316,8 +316,7 @@ class Sender final : public LogSender, LogObserver {
           return;
         clocks_due = now() + options_.heartbeat;
       }
-      if (const bool late = quorum_.marks_late() && subscriber.awaited;
-          std::exchange(told_late, late) != late) {
+      if (const bool late = quorum_.marks_late(subscriber.awaited); std::exchange(told_late, late) != late) {
         if (!stream::send(connection, stream::Marks{late}, now() + options_.silence_limit)) return;
       }
       const stream::Tip tip{log_.saved().get(), archived_, retention_floor_, log_.written().get()};

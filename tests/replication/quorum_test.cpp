@@ -43,7 +43,8 @@ TEST_F(QuorumTest, WhileTheSetChangesOnlyMarksCount) {
   hear("n3", started);
   quorum.count({seat("n2")}, nullptr);
   EXPECT_EQ(hear("n2", started), started);
-  EXPECT_FALSE(quorum.marks_late());
+  EXPECT_FALSE(quorum.marks_late(true));
+  EXPECT_TRUE(quorum.marks_late(false));
   EXPECT_FALSE(quorum.wait_for_flush({seat("n2")}, paid, now(), {}));
   hear("n2", paid);
   EXPECT_TRUE(quorum.wait_for_flush({seat("n2")}, paid, now(), {}));
