@@ -57,6 +57,32 @@ Bytes frame_of(ByteView payload) {
 
 Result<Message> receive_from(Bytes bytes) { return PeerConnection(std::make_unique<Loop>(bytes)).receive(); }
 
+TEST_F(Peers, LentBulkArrivesWholeThoughItsOwnerTakesItBackBeforeAnyIsRead) {
+  constexpr std::size_t kBytes = 16 * kMiB;  // More than a socket holds.
+  Watermark taken_back;
+  const auto reader =
+      server->serve(Purpose::kFeed, [&](PeerConnection& peer, const std::stop_token& stop) -> Result<> {
+        (void)taken_back.wait(Lsn(1), kNever, stop);
+        Bytes room(kBytes, '\0');
+        ByteSpan bulk(room);
+        (void)TRY(peer.receive_with_bulk(bulk, generously()));
+        return peer.send(7, bytes_of(crc32c(view_of(bulk))));
+      });
+  Bytes lent(kBytes, '\0');
+  std::ranges::generate(lent, [count = 0U]() mutable { return static_cast<char>(++count % 251); });
+  const std::uint32_t checksum = crc32c(lent);
+  const auto lend = [&](const std::function<void(ByteView)>& use) -> Result<> {
+    use(lent);
+    std::ranges::fill(lent, '?');
+    taken_back.raise(Lsn(1));
+    return {};
+  };
+  const auto connection = must(connect(member("n2"), Purpose::kFeed));
+  Bytes spare(kBytes, '\0');
+  must(connection->send_with_lent_bulk(7, "head", lend, spare, generously()));
+  EXPECT_EQ(must(connection->receive(generously())).payload, bytes_of(checksum));
+}
+
 TEST(Frames, AnyFlippedBitIsNoticed) {
   const Bytes good = frame_of("a message of some length");
   ASSERT_EQ(must(receive_from(good)).payload, "a message of some length");
