@@ -146,6 +146,8 @@ std::optional<Record> RecordCursor::next() {
   if (record) {
     rest_.remove_prefix(record->end.bytes_since(position_));
     position_ = record->end;
+    if (record->edits.size() >= kLeastBulkyBytes)
+      warm_lines(rest_.substr(0, kKiB));  // As in walk_by_sizes().
   }
   return record;
 }

@@ -18,7 +18,7 @@ constexpr std::size_t kBatchBytes = 2 * kMiB;
 constexpr std::size_t kBatchesInFlight = 8;
 // A node that keeps up gathers log for this long, and applies a small batch without waking anybody.
 constexpr Duration kGatherTime = 2ms;
-constexpr std::size_t kSmallBatchEdits = 1000;
+constexpr std::size_t kSmallBatchEdits = 4000;
 constexpr int kShortBatchesWhenCaughtUp = 10;  // In a row.
 
 struct Batch {
