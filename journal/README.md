@@ -10,6 +10,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Writing the log](log-writing.md) | How many writers share one order without a lock |
 | [Shipping the log](log-shipping.md) | To ship groups while the primary still flushes them |
 | [The sync set](sync-set.md) | Two synchronous standbys, of which either saves a write |
+| [One sync for a commit](one-sync.md) | To save a write at three flushes or two marks, and when marks wait |
 | [Confirming reads](confirming-reads.md) | How a primary proves cheaply, without a clock, that it still leads |
 | [Routes](routes.md) | Two copies from the primary, and standbys that feed each other |
 | [The mesh](mesh.md) | One copy in shares when links are full; late shares; the pace of catching up |
@@ -119,6 +120,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [The convoy on busy rows](row-convoy.md) | To leave row queues alone: there is no convoy with 64 clients, and no bounded waking gained |
 | [Workers and cores](workers-and-cores.md) | To gather sessions on few workers; against pinning and the kernel's knobs |
 | [What workers share](shared-between-workers.md) | The primary's profile on 32 cores, and each shared line's cost |
+| [What limits the top rate](what-limits-the-top-rate.md) | That the memory rig waits for its standbys; sending from the ring; cheaper runs |
 | [Carrying the body check](carrying-the-body-check.md) | To take a page's check from its last edit, and not hash the page again |
 | [Logins in turn](logins-in-turn.md) | A queue for TLS handshakes, and when a deserted session ends |
 | [Transfers on a tmpfs](copies-on-tmpfs.md) | To copy on the calling thread |

@@ -19,7 +19,7 @@ A stale check would show only after a torn write, so the build with ASan hashes 
 ## Measured
 
 **The check fell from 6.7% of the primary's samples to 1.5%, which is about 8 µs. The release as a whole is no faster than 0.6.0 within the spread of these runs.**
-Its median rate is 5% lower, and the primary's median time is the same. b20955b7 has the release's other changes too, among them a compare-and-swap in each commit. Which of them took the gain back was not measured.
+Its median rate is 5% lower, and the primary's median time is the same. b20955b7 has the release's other changes too, among them a compare-and-swap in each commit. [A later entry](what-limits-the-top-rate.md) cleared that of blame.
 
 | Run | Payments a second | The primary's µs for a payment | Each standby's | The check's share of the primary |
 |---|--:|--:|---|--:|
