@@ -18,6 +18,22 @@ Result<> run_on(Host& host, Work work) {
   return host.ask<void>(kPatience, [work](Node& node) { return status_of(work(node)); });
 }
 
+// For a command that must not take effect after it has been undone. It stays under way for as long as it
+// runs.
+template <class Work>
+Result<> run_to_its_end_on(Host& host, Work work) {
+  const auto running = std::make_shared<bool>(false);
+  const std::uint64_t starts = host.starts;
+  Result<> outcome = run_on(host, [work, running](Node& node) {
+    *running = true;
+    auto done = work(node);
+    *running = false;
+    return done;
+  });
+  while (*running && host.up() && host.starts == starts) pass(100ms);
+  return outcome;
+}
+
 }  // namespace
 
 Commands::Commands(Shard& shard, Restores& restores) : shard_(shard), restores_(restores) {
@@ -38,7 +54,7 @@ std::vector<Commands::Kind> Commands::kinds() {
      }},
     {"pause or resume", [](Host& host) { return run_on(host, [](Node& node) { return node.set_paused(dice().one_in(2)); }); }},
     {"bar or unbar", [this](Host& host) {
-       return run_on(shard_.primary(), [&host](Node& node) { return node.set_barred(host.config.name, dice().one_in(2), true); });
+       return run_to_its_end_on(shard_.primary(), [&host](Node& node) { return node.set_barred(host.config.name, dice().one_in(2), true); });
      }},
     {"node add", [this](Host&) -> Result<> {
        if (additions_++ >= 2 || add_member() == nullptr) return fail(ErrorCode::kUnavailable, "not now");
