@@ -187,6 +187,9 @@ class Drill:
         self.screen.done(f"{shard.primary()} took writes {outage} s later")
         return old
 
+    def serves_again(self, old: str) -> None:
+        pass
+
     def bring_back(self, old: str) -> None:
         self.screen.step(f"Paying on for {self.args.down_s:g} s, then starting {old} under that load")
         self.find_primary()
@@ -194,15 +197,21 @@ class Drill:
             self.hold_rate(self.args.limit + 60)
 
         def restart() -> None:
+            began = time.time()
             self.shard.restart(old)
             self.wait_until("the old primary caught up", lambda: lag_s(self.shard.conninfo(old)) < 1)
+            self.result["serves_s"] = round(time.time() - began, 2)
+            self.serves_again(old)
+            self.wait_until("the old primary is whole", lambda: self.shard.is_whole(old))
 
         with self.watching_lag(down=old):
             time.sleep(self.args.down_s)
             seconds = self.timed("rejoin", restart)
         time.sleep(2)
         self.result["rejoin_detail"] = self.shard.rejoin_detail(old)
-        self.screen.done(f"back in {seconds} s, by {self.shard.rejoin_method(old)}")
+        self.screen.done(
+            f"serves in {self.result['serves_s']} s, whole in {seconds} s, by {self.shard.rejoin_method(old)}"
+        )
         self.screen.picture(self.shard.picture)
 
     def compare(self) -> None:

@@ -11,7 +11,7 @@ import threading
 import time
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import accumulate
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -94,14 +94,20 @@ class Pgbench(Load):
     stop_signal = signal.SIGALRM  # Its own end-of-run signal: logs are flushed.
 
     def __init__(
-        self, args: argparse.Namespace, conninfo: str, seconds: int, rate: int = 0, by_gateway: bool = False
+        self,
+        args: argparse.Namespace,
+        conninfo: str,
+        seconds: int,
+        rate: int = 0,
+        by_gateway: bool = False,
+        scripts: Sequence[Path] = (),
     ) -> None:
         self.follows_failovers = by_gateway
         self.logs = tempfile.TemporaryDirectory(dir=args.dir)
         command = ["pgbench", "-n", "-M", "prepared", "-c", str(args.clients), "-j", str(args.threads)]
         command += ["-T", str(seconds), "-P", "1", "-l", f"--log-prefix={self.logs.name}/tx"]
         command += [f"-D{variable}" for variable in args.var]
-        command += [f"-f{script}" for script in sorted(args.workload.glob("load*.sql"))]
+        command += [f"-f{script}" for script in scripts or sorted(args.workload.glob("load*.sql"))]
         command += ["-R", str(rate)] if rate else []
         command += ["--max-tries=10"] if by_gateway else []  # A move rolls back what is open, with 40001.
         super().__init__([*command, conninfo])

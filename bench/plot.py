@@ -63,7 +63,7 @@ class Chart:
 
     def system(self, result: Result, top: int) -> list[str]:
         title = f"{result['system']}: payments a second and p99 latency. "
-        title += f"Write outage {result['write_outage_s']} s, rejoin {result['rejoin']['seconds']} s"
+        title += f"Write outage {result['write_outage_s']} s, whole again in {result['rejoin']['seconds']} s"
         rates = {0: "0", result["rate"]: f"{result['rate']:,} /s"}
         waits = {LOWEST_MS * 10**power: f"{LOWEST_MS * 10**power:,g} ms" for power in range(self.decades + 1)}
         parts = [label(LEFT, top + TITLE - 12, title, style='font-weight="bold"')]

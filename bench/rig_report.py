@@ -16,6 +16,7 @@ MAIN_FIGURES = {
     "lag_s": "worst_lag_s.standbys",
     "backup_mb_s": "backup_mb_s",
     "outage_s": "write_outage_s",
+    "serves_s": "serves_s",
     "rejoin_by": "rejoin_detail.method",
     "restore_s": "restore_s",
     "compare_loaded_s": "compare_loaded_s",

@@ -240,14 +240,26 @@ struct Flags {
   bool watch = false;
 };
 
+bool has_gap(const NodeView& node) {
+  if (node.state() != "standby") return false;
+  const Json rejoin = node.status.value("last_rejoin", Json());
+  return rejoin.is_object() && rejoin.value("whole_seconds", Json(0)).is_null();
+}
+
 Result<> await_all_serving(const ShardLink& link, Instant deadline) {
   std::vector<std::string> names;
   for (const NodeView& node : link.survey().nodes) names.push_back(node.member.name);
-  // While an election's winner replays, all nodes serve as standbys.
-  for (Survey seen; (seen = TRY(link.await_serving(names, deadline))).primary() == nullptr; sleep_for(50ms)) {
-    if (now() > deadline) TRY(seen.require_primary());
+  // While an election's winner replays, all nodes serve as standbys. And whoever restarts the next node
+  // counts on this one being able to lead.
+  for (;; sleep_for(50ms)) {
+    const Survey seen = TRY(link.await_serving(names, deadline));
+    const auto filling = std::ranges::find_if(seen.nodes, has_gap);
+    if (seen.primary() != nullptr && filling == seen.nodes.end()) return {};
+    if (now() <= deadline) continue;
+    TRY(seen.require_primary());
+    return fail(ErrorCode::kTimeout, "gave up waiting: {} serves, but is not whole yet",
+                filling->member.name);
   }
-  return {};
 }
 
 Result<> status(const Flags& flags) {
@@ -327,7 +339,8 @@ void add_status_command(Command program) {
       .shard(flags.shard)
       .json(flags.json)
       .flag("--watch", flags.watch, "Refresh every second; with --json, one report a line")
-      .option("--wait DURATION", flags.wait, "First wait until every node serves; fail if that takes longer")
+      .option("--wait DURATION", flags.wait,
+              "First wait until every node serves and is whole; fail if that takes longer")
       .flag("--all", flags.all, "A line for each shard in etcd")
       .option("--fleet FOLDER", flags.fleet, "Like --all, with the problems of each shard in this folder")
       .option("--also FILE", flags.other_files,

@@ -68,8 +68,9 @@ std::string state_cell(const Json& node) {
 
 std::string rejoin_cell(const Json& rejoin) {
   if (rejoin.is_null()) return "";
-  const std::string cell =
-      fmt::format("{} in {}", text_of(rejoin.at("method")), time_of(rejoin.at("seconds")));
+  std::string cell = fmt::format("{} in {}", text_of(rejoin.at("method")), time_of(rejoin.at("seconds")));
+  if (const Json whole = rejoin.value("whole_seconds", rejoin.at("seconds")); whole != rejoin.at("seconds"))
+    cell += whole.is_null() ? ", not whole yet" : ", whole in " + time_of(whole);
   return rejoin.at("bytes_copied") == 0 ? cell
                                         : fmt::format("{}, {}", cell, size_of(rejoin.at("bytes_copied")));
 }

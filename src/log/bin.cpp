@@ -32,7 +32,7 @@ Result<> Bin::discard(const Path& file) {
 
 Result<> Bin::empty(std::uint64_t bytes) {
   MutexLock lock(mutex_);
-  for (; bytes > 0 && !items_.empty(); lock.lock()) {
+  for (; bytes > 0 && !items_.empty() && !is_read(); lock.lock()) {
     const std::uint64_t slice = std::min(bytes, items_.front().size);
     items_.front().size -= slice;
     const Item item = items_.front();
@@ -59,7 +59,7 @@ std::optional<Path> Bin::take_near(std::uint64_t bytes, std::uint64_t most_bytes
 // The oldest is left, since empty() may be shortening it.
 std::optional<Path> Bin::take_best(const std::function<std::uint64_t(std::uint64_t)>& merit) {
   MutexLock lock(mutex_);
-  if (items_.size() < 2) return std::nullopt;
+  if (items_.size() < 2 || is_read()) return std::nullopt;
   const auto found = std::ranges::max_element(items_.begin() + 1, items_.end(), {},
                                               [&](const Item& item) { return merit(item.size); });
   if (merit(found->size) == 0) return std::nullopt;

@@ -15,7 +15,9 @@ namespace tideline {
 // hundreds of milliseconds; here they are renamed at once and freed a slice at a time. Thread-safe.
 class Bin {
  public:
-  explicit Bin(Path folder) : folder_(std::move(folder)) {}
+  // While `readers` is above zero, its files stay as they are.
+  explicit Bin(Path folder, const std::atomic<int>* readers = nullptr)
+      : folder_(std::move(folder)), readers_(readers) {}
 
   // The old name is gone for good once the folder is synced.
   [[nodiscard]] Result<> discard(const Path& file);
@@ -40,10 +42,12 @@ class Bin {
 
   // The first of those whose size has the most merit, unless that is zero.
   std::optional<Path> take_best(const std::function<std::uint64_t(std::uint64_t size)>& merit);
+  [[nodiscard]] bool is_read() const { return readers_ != nullptr && *readers_ > 0; }
   Result<> sync_renames();
   Result<> shorten(const Item& item);
 
   const Path folder_;
+  const std::atomic<int>* const readers_;
   Mutex sync_mutex_;
   std::atomic<bool> renames_unsynced_ = false;
   std::atomic<bool> in_memory_ = false;

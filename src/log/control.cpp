@@ -27,6 +27,7 @@
 namespace tideline {
 namespace {
 
+constexpr Format kFormatWithGap{"TIDECTRL", 8};  // An older program would serve pages that are out of date.
 constexpr Format kFormatWithOrigin{"TIDECTRL", 7};  // An older program would take absent pages for empty.
 constexpr Format kFormatWithMark{"TIDECTRL", 6};    // Only while a resync is unfinished.
 constexpr Format kFormat{"TIDECTRL", 5, 4};         // Version 4 has only lower bounds for digests.
@@ -59,12 +60,12 @@ Bytes encode(const Slot& slot) {
   out.put_varint(state.version_digests.size());
   for (const PositionSum entry : state.version_digests)
     out.put(static_cast<std::uint64_t>(entry)).put(static_cast<std::uint64_t>(entry >> 64));
-  if (state.origin) {
-    state.origin->encode(out);
-    out.put(static_cast<std::uint8_t>(state.resync_mark.has_value()));
-  }
+  if (state.gap_from) out.put(*state.gap_from).put(static_cast<std::uint8_t>(state.origin.has_value()));
+  if (state.origin) state.origin->encode(out);
+  if (state.origin || state.gap_from) out.put(static_cast<std::uint8_t>(state.resync_mark.has_value()));
   if (state.resync_mark) out.put(*state.resync_mark);
   for (const PatchFile& file : state.patches) out.put(file);
+  if (state.gap_from) return kFormatWithGap.seal(payload);
   if (state.origin) return kFormatWithOrigin.seal(payload);
   return (state.resync_mark ? kFormatWithMark : kFormat).seal(payload);
 }
@@ -73,7 +74,8 @@ Result<Slot> decode(ByteView sealed) {
   const Result<ByteView> older = kFormatWithoutDigests.open(sealed);
   const Result<ByteView> usual = older ? older : kFormat.open(sealed);
   const Result<ByteView> without_origin = usual ? usual : kFormatWithMark.open(sealed);
-  Decoder in(without_origin ? *without_origin : TRY(kFormatWithOrigin.open(sealed)));
+  const Result<ByteView> without_gap = without_origin ? without_origin : kFormatWithOrigin.open(sealed);
+  Decoder in(without_gap ? *without_gap : TRY(kFormatWithGap.open(sealed)));
   Slot slot{.sequence = in.get<std::uint64_t>()};
   ControlState& state = slot.state;
   state.shard_id = in.get_sized();
@@ -90,7 +92,8 @@ Result<Slot> decode(ByteView sealed) {
     const auto low = in.get<std::uint64_t>();
     state.version_digests.push_back(PositionSum{in.get<std::uint64_t>()} << 64 | low);
   }
-  if (!without_origin) state.origin = Origin::decode(in);
+  if (!without_gap) state.gap_from = in.get<Lsn>();
+  if (without_gap ? !without_origin : in.get<std::uint8_t>() != 0) state.origin = Origin::decode(in);
   if (without_origin ? !usual : in.get<std::uint8_t>() != 0) state.resync_mark = in.get<ResyncMark>();
   while (!in.rest().empty()) state.patches.push_back(in.get<PatchFile>());
   if (!in.finished() || state.condition > Condition::kUnusable) {

@@ -62,6 +62,9 @@ struct ControlState {
   std::vector<PositionSum> version_digests;  // See pages/version_digests.h.
   std::optional<ResyncMark> resync_mark;
   std::optional<Origin> origin;  // Until every member is whole.
+  // The node has leapt over log. Any page that changed past here may be out of date, or torn; see
+  // pages/gap.h.
+  std::optional<Lsn> gap_from;
 
   [[nodiscard]] bool lacks_pages() const { return origin && origin->page_count > 0; }
   [[nodiscard]] bool is_read_only() const { return origin && origin->read_only; }

@@ -80,7 +80,8 @@ Result<> record_restart(Control& control, Lsn start, const History& history) {
   return control.update([&](ControlState& state) {
     state.history = history;
     state.log_start = state.log_reached = state.redo = state.ceiling = start;
-    state.patches.clear();
+    // A leap copies only the pages that changed, so the others need their patches.
+    if (!state.gap_from || state.condition != Condition::kSound) state.patches.clear();
   });
 }
 

@@ -98,7 +98,8 @@ std::optional<Lsn> Segments::start_in(const std::string& name) {
   return name == name_of(Lsn(offset)) ? std::optional(Lsn(offset)) : std::nullopt;
 }
 
-Segments::Segments(KeptFiles& kept) : kept_(kept), folder_(kept.folder()), bin_(folder_) {}
+Segments::Segments(KeptFiles& kept)
+    : kept_(kept), folder_(kept.folder()), bin_(folder_, &kept.old_log_readers()) {}
 
 Result<std::unique_ptr<Segments>> Segments::open(KeptFiles& kept, Lsn log_start) {
   std::unique_ptr<Segments> segments(new Segments(kept));

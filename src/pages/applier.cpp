@@ -111,6 +111,7 @@ void Applier::apply_to_frame(const PagePin& pin, const LoggedEdit& logged, bool 
       (!torn || PendingEdits::may_mend(logged.edit, logged.record_end, parts_.position.consistent_at));
   if (!whole && !torn) parts_.loader.note_disputed();
   if (whole == torn) parts_.loader.set_torn(frame, !whole);
+  if (Gap* const gap = parts_.base.gap(); gap != nullptr && logged.edit.clears) gap->note_filled(pin.id());
   if (is_value) frame.value_at = logged.record_end;
   // Like a large value, a vacant page leaves the cache first.
   if (logged.edit.clears)
@@ -124,10 +125,10 @@ Result<> Applier::make_room() {
     const Result<bool> merged = parts_.merger.merge_some(stop);
     if (merged && !*merged) break;  // What is left goes with the next spill.
     if (merged) continue;
-    // While it waits for room or for its origin, the node still saves writes.
+    // While it waits for room, its origin or a copy, the node still saves writes.
     const ErrorCode code = merged.error().code;
-    const bool passes =
-        code == ErrorCode::kDiskFull || (code == ErrorCode::kIo && parts_.files->absent() != nullptr);
+    const bool fetches = parts_.files->absent() != nullptr || parts_.base.gap() != nullptr;
+    const bool passes = code == ErrorCode::kDiskFull || (code == ErrorCode::kIo && fetches);
     if (!passes || !sleep_for(100ms, stop)) return fail(merged.error());
   }
   return {};

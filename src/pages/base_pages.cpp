@@ -2,9 +2,11 @@
 
 namespace tideline {
 
-BasePages::BasePages(PageFiles& files, std::size_t cache_bytes, std::optional<Duration> read_time,
-                     std::function<std::size_t()> taken, const std::function<void()>& rebalance)
+BasePages::BasePages(PageFiles& files, std::optional<Lsn> gap_from, std::size_t cache_bytes,
+                     std::optional<Duration> read_time, std::function<std::size_t()> taken,
+                     const std::function<void()>& rebalance)
     : files_(files),
+      gap_(gap_from),
       read_time_(read_time),
       share_(cache_bytes, std::move(taken), rebalance),
       packed_(share_.most(), rebalance) {}
@@ -20,6 +22,15 @@ bool BasePages::unpack(PageId id, char* page) {
   }
   pages_unpacked_.fetch_add(1, std::memory_order_relaxed);
   return true;
+}
+
+Result<> BasePages::read(std::span<const PageBuffer> pages) {
+  for (std::size_t i = 0; gap_.is_open() && i < pages.size(); ++i) {
+    if (gap_.lacks(pages[i].id))
+      return fail(ErrorCode::kIo, "page {} may have changed while this node was away",
+                  number_of(pages[i].id));
+  }
+  return files_.read(pages);
 }
 
 Result<> BasePages::read_and_pack(std::span<const PageBuffer> pages) {

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "pages/files.h"
+#include "pages/gap.h"
 #include "pages/packed_pages.h"
 #include "pages/packed_share.h"
 
@@ -16,8 +17,9 @@ class BasePages {
  public:
   // The copies take their memory from `cache_bytes`, of which others have `taken` some. After `rebalance`,
   // somebody must call fit_share(), and give up frames for packed_bytes().
-  BasePages(PageFiles& files, std::size_t cache_bytes, std::optional<Duration> read_time,
-            std::function<std::size_t()> taken, const std::function<void()>& rebalance);
+  BasePages(PageFiles& files, std::optional<Lsn> gap_from, std::size_t cache_bytes,
+            std::optional<Duration> read_time, std::function<std::size_t()> taken,
+            const std::function<void()>& rebalance);
 
   // For a frame: the page, whole and as the files should hold it. False if it must be read.
   [[nodiscard]] bool unpack(PageId id, char* page);
@@ -37,13 +39,16 @@ class BasePages {
   [[nodiscard]] std::uint64_t pages_unpacked() const { return pages_unpacked_; }
   [[nodiscard]] std::uint64_t disk_reads() const { return disk_reads_; }
 
-  // As PageFiles::read(): callers check each page. It always reads the disk.
-  [[nodiscard]] Result<> read(std::span<const PageBuffer> pages) { return files_.read(pages); }
+  // As PageFiles::read(): callers check each page. It always reads the disk, and so refuses a page of the
+  // gap.
+  [[nodiscard]] Result<> read(std::span<const PageBuffer> pages);
   // What the pages from `first` on should be.
   [[nodiscard]] Result<> read_versions(PageId first, std::span<PageVersion> versions) {
     return files_.read_versions(first, versions);
   }
   [[nodiscard]] const AbsentPages* absent() const { return files_.absent(); }
+  // Null unless the node has leapt over log, and is not whole yet.
+  [[nodiscard]] Gap* gap() { return gap_.is_open() ? &gap_ : nullptr; }
   // Later pages were never written.
   [[nodiscard]] std::uint64_t page_count() const { return files_.page_count(); }
   // Set once pages may be out of date unnoticed.
@@ -51,6 +56,7 @@ class BasePages {
 
  private:
   PageFiles& files_;
+  Gap gap_;
   const std::optional<Duration> read_time_;
   PackedShare share_;
   PackedPages packed_;

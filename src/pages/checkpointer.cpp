@@ -50,6 +50,13 @@ Result<> Checkpointer::checkpoint(Duration spread, const std::stop_token& stop) 
   return write_everything(position_.settled().get(), pace, stop);
 }
 
+Result<> Checkpointer::record_writes(const std::stop_token& stop) {
+  const Lsn goal = position_.settled().get();
+  const Result<> recorded = record(redo_.get(), goal, Patches::kSpill, stop);
+  if (recorded || recorded.error().code != ErrorCode::kDiskFull) return recorded;
+  return checkpoint({}, stop);
+}
+
 // Each file falls to one page, so that a pass over the pages reads them all, and no step takes long.
 Result<> Checkpointer::mend_patches(PageRange range, const std::stop_token& stop) {
   const ControlState state = control_.state();

@@ -21,6 +21,8 @@ class Checkpointer {
   // See PageCache.
   [[nodiscard]] Result<> move_redo_pointer(const std::stop_token& stop);
   [[nodiscard]] Result<> checkpoint(Duration spread, const std::stop_token& stop);
+  // Makes the writes so far durable, and the news that their pending edits are gone.
+  [[nodiscard]] Result<> record_writes(const std::stop_token& stop);
   // Reads the patch files that fall to these pages, which only a restart would otherwise do. If one is
   // damaged, all pages are written, and no file counts.
   [[nodiscard]] Result<> mend_patches(PageRange range, const std::stop_token& stop);

@@ -10,15 +10,31 @@
 
 namespace tideline {
 
-// Fetches the absent pages that readers of the files need. It has threads of its own, so a session that waits
+// Fetches the pages that readers need and this node lacks. It has threads of its own, so a session that waits
 // holds up no other, and heeds a cancel. A failure is always kIo, since it says nothing about this node.
 class Fetcher {
  public:
+  // The fetch itself goes on, so a later try may find it done.
+  static constexpr Duration kPatience = 20s;
+
+  // For errors.
+  struct Words {
+    std::string_view lack;
+    std::string_view silence;
+  };
+  using Serve = std::function<Result<>(const std::vector<PageId>&, const std::stop_token&)>;
+
   // Waits end once `interruption` is requested.
-  Fetcher(AbsentPages& absent, PageOrigin& origin, std::stop_token interruption);
+  Fetcher(Words words, Serve serve, std::stop_token interruption);
+  // One that `absent` uses from then on.
+  [[nodiscard]] static std::unique_ptr<Fetcher> of_absent_pages(AbsentPages& absent, PageOrigin& origin,
+                                                                std::stop_token interruption);
   Fetcher(const Fetcher&) = delete;
   Fetcher& operator=(const Fetcher&) = delete;
   ~Fetcher();
+
+  // They are sorted.
+  [[nodiscard]] Result<> fetch(std::vector<PageId> pages) { return await(*request_for(std::move(pages))); }
 
  private:
   struct Request {
@@ -26,16 +42,14 @@ class Fetcher {
     Promise<Result<>> outcome;
   };
 
-  Result<> fetch(std::vector<PageId> pages);
   // Sessions that need the same pages share one.
   std::shared_ptr<Request> request_for(std::vector<PageId> pages);
   Result<> await(const Request& request) const;
-  Result<> serve(const std::vector<PageId>& pages, const std::stop_token& stop);
   void add_thread() REQUIRES(mutex_);
   void run(const std::stop_token& stop);
 
-  AbsentPages& absent_;
-  PageOrigin& origin_;
+  const Words words_;
+  const Serve serve_;
   const std::stop_token interruption_;
 
   Mutex mutex_;

@@ -27,6 +27,21 @@ Result<> fetch_unloaded(const AbsentPages& absent, std::span<const PagePin> pins
   return absent.fetch(pages);
 }
 
+// The same. Gives whether every frame is loaded now.
+Result<bool> fetch_lacking(const Gap& gap, std::span<const PagePin> pins) {
+  while (true) {
+    std::vector<PageId> lacking;
+    bool all_loaded = true;
+    for (const PagePin& pin : pins) {
+      if (pin.frame().loaded()) continue;
+      all_loaded = false;
+      if (gap.lacks(pin.id())) lacking.push_back(pin.id());
+    }
+    if (lacking.empty()) return all_loaded;
+    TRY(gap.fetch(std::move(lacking)));
+  }
+}
+
 }  // namespace
 
 Loader::Few<Frame*> Loader::unpack(const Few<Frame*>& claimed) {
@@ -55,6 +70,9 @@ Result<> Loader::read(const Few<Frame*>& claimed) {
 
 Result<> Loader::load(std::span<const PagePin> pins) {
   while (!std::ranges::all_of(pins, [](const PagePin& pin) { return pin.frame().loaded(); })) {
+    if (const Gap* gap = base_.gap()) [[unlikely]] {
+      if (TRY(fetch_lacking(*gap, pins))) break;
+    }
     TRY(pending_.await_inherited(pins));
     if (const AbsentPages* absent = base_.absent()) [[unlikely]]
       TRY(fetch_unloaded(*absent, pins));
@@ -145,6 +163,21 @@ void Loader::adopt(const PagePin& pin, const char* copy) {
   std::memcpy(frame.page, copy, kPageBytes);
   set_torn(frame, false);
   futex_wake(&frame.state);
+}
+
+// The copy has every edit that the patches hold, so this need not wait for them. No edit is forgotten before
+// the page is written: it may prove unchanged, and after a crash its files and patches then count again.
+bool Loader::load_copy(Frame& frame, const char* copy) {
+  if (!claim(frame)) return false;
+  std::memcpy(frame.page, copy, kPageBytes);
+  {
+    const PendingEdits::Slot slot(pending_, frame.id);
+    const bool whole = PendingEdits::apply(slot.copy(), frame.page, false, position_.consistent_at);
+    if (!whole) note_disputed();
+    set_torn(frame, !whole);
+  }
+  futex_wake(&frame.state);
+  return true;
 }
 
 void Loader::note_mended(PageId id) { lost_.compare_exchange_strong(id, PageId{kMaxPageCount}); }

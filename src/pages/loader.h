@@ -23,6 +23,9 @@ class Loader {
   [[nodiscard]] bool is_sound(const PagePin& pin) const;
   // Fills it from a copy that has every change, unless it is sound by now.
   void adopt(const PagePin& pin, const char* copy);
+  // Loads a page of the gap from another node's copy. The caller holds its latch, and makes it dirty. False
+  // if somebody else loads it.
+  [[nodiscard]] bool load_copy(Frame& frame, const char* copy);
   // Zeroes the page without reading it. The caller holds its latch.
   void clear(Frame& frame);
 

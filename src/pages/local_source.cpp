@@ -41,8 +41,16 @@ Result<> LocalSource::wait_until_settled(Lsn position) {
   return fail(ErrorCode::kUnavailable, "this node has not saved and applied the log up to {}", position);
 }
 
+// Nothing leaves a node with a gap: its versions do not tell what changed.
+Result<> LocalSource::await_whole() {
+  const Gap* const gap = parts_.base.gap();
+  if (gap != nullptr && !gap->await_close(now() + kSavedTimeout, parts_.interruption.get_token()))
+    return fail(ErrorCode::kUnavailable, "this node still copies the pages that changed while it was away");
+  return parts_.pending.await_inherited();
+}
+
 Result<CopyStart> LocalSource::begin(Lsn at_least) {
-  TRY(parts_.pending.await_inherited());
+  TRY(await_whole());
   TRY(wait_until_settled(std::max(at_least, parts_.position.consistent_at)));
   while (true) {
     // A timeline is recorded once its first record is saved. Nobody may learn of one before that.
@@ -54,7 +62,7 @@ Result<CopyStart> LocalSource::begin(Lsn at_least) {
 }
 
 Result<std::vector<PageRange>> LocalSource::changed_since(Lsn since) {
-  TRY(parts_.pending.await_inherited());
+  TRY(await_whole());
   const std::uint64_t count = page_count();
   std::vector<bool> changed(count);
   std::vector<bool> unchanged(count);  // By a frame's word.
@@ -102,7 +110,7 @@ Result<> LocalSource::copy_from_cache(const PagePin& pin, char* into) {
 
 Result<Lsn> LocalSource::read(std::span<const PageId> pages, ByteSpan into) {
   CHECK(pages.size() * kPageBytes <= into.size());
-  TRY(parts_.pending.await_inherited());
+  TRY(await_whole());
   std::vector<PageBuffer> uncached;
   std::vector<Bytes> edits;
   for (std::size_t i = 0; i < pages.size(); ++i) {
@@ -150,7 +158,7 @@ Result<> LocalSource::check_on_disk(PageId id, char* page) {
 
 // Reads the files even where the cache has the page, since they are what a restart would find.
 Result<std::vector<PageSource::Digest>> LocalSource::digest(PageRange range) {
-  TRY(parts_.pending.await_inherited());
+  TRY(await_whole());
   TRY(parts_.checkpointer.mend_patches(range, parts_.interruption.get_token()));
   std::vector<Digest> digests;
   const AlignedBuffer buffer(std::clamp<std::uint64_t>(range.count, 1, kDigestBatchPages) * kPageBytes);

@@ -20,6 +20,7 @@ class LocalSource final : public PageSource {
 
  private:
   [[nodiscard]] std::uint64_t page_count() const;
+  Result<> await_whole();
   Result<> wait_until_settled(Lsn position);
   Result<> copy_from_cache(const PagePin& pin, char* into);
   Result<> check_on_disk(PageId id, char* page);

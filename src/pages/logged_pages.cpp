@@ -11,9 +11,15 @@ bool fills_with_value(const Edit& edit) {
 
 }  // namespace
 
-LoggedPages::LoggedPages(KeptLog& kept, Log& log, PageFiles& files, FrameTable& table, PendingEdits& pending,
-                         const CachePosition& position)
-    : kept_(kept), log_(log), files_(files), table_(table), pending_(pending), position_(position) {
+LoggedPages::LoggedPages(KeptLog& kept, Log& log, PageFiles& files, BasePages& base, FrameTable& table,
+                         PendingEdits& pending, const CachePosition& position)
+    : kept_(kept),
+      log_(log),
+      files_(files),
+      base_(base),
+      table_(table),
+      pending_(pending),
+      position_(position) {
   kept_.set_owner(this);
 }
 
@@ -47,6 +53,7 @@ bool LoggedPages::mark(PageId page, Lsn position) {
     return false;
   kept_.keep(position);
   if (!files_.positions().record_logged(page, position)) return false;
+  if (Gap* const gap = base_.gap()) gap->note_filled(page);
   count_.fetch_add(1, std::memory_order_relaxed);
   return true;
 }

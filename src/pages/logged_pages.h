@@ -1,7 +1,7 @@
 #pragma once
 
 #include "log/kept_log.h"
-#include "pages/files.h"
+#include "pages/base_pages.h"
 #include "pages/frame_table.h"
 #include "pages/pending.h"
 #include "pages/position.h"
@@ -12,8 +12,8 @@ namespace tideline {
 // page's version says that it is *logged*. See journal/logged-pages.md. Thread-safe.
 class LoggedPages final : public RecordOwner {
  public:
-  LoggedPages(KeptLog& kept, Log& log, PageFiles& files, FrameTable& table, PendingEdits& pending,
-              const CachePosition& position);
+  LoggedPages(KeptLog& kept, Log& log, PageFiles& files, BasePages& base, FrameTable& table,
+              PendingEdits& pending, const CachePosition& position);
   LoggedPages(const LoggedPages&) = delete;
   LoggedPages& operator=(const LoggedPages&) = delete;
   ~LoggedPages() override;
@@ -44,6 +44,7 @@ class LoggedPages final : public RecordOwner {
   KeptLog& kept_;
   Log& log_;
   PageFiles& files_;
+  BasePages& base_;
   FrameTable& table_;
   PendingEdits& pending_;
   const CachePosition& position_;

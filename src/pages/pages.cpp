@@ -8,10 +8,23 @@ namespace tideline {
 namespace {
 
 constexpr std::uint64_t kMinCacheBytes = kMiB;
+constexpr Duration kInterruptGap = 20ms;
 
 Result<> check_page_number(PageId id) {
   if (number_of(id) < kMaxPageCount) return {};
   return fail(ErrorCode::kCorrupt, "a link names page {}, which cannot exist", number_of(id));
+}
+
+// A copy from another node may be ahead of replay, and nobody may read it before the other pages have come as
+// far.
+Result<> await_replay_of(const PagePin& pin, const Gap& gap, const Watermark& replayed) {
+  if (gap.newest_copy() <= replayed.get()) return {};
+  for (const Lsn position = ReadLatch(pin).position(); !replayed.wait(position, now() + kInterruptGap);) {
+    if (replayed.closed()) return fail(ErrorCode::kStopped, "replay has stopped");
+    if (const auto check_interrupt = Reading::of_this_task().check_interrupt.lock())
+      TRY((*check_interrupt)());
+  }
+  return {};
 }
 
 }  // namespace
@@ -42,6 +55,8 @@ Result<PagePin> PageCache::pin(PageId id) {
     TRY(parts_->loader.load({&pinned, 1}));
     if (!pinned.frame().ready()) return fail(Loader::damaged_page(id));
   }
+  if (const Gap* gap = parts_->base.gap()) [[unlikely]]
+    TRY(await_replay_of(pinned, *gap, parts_->position.replayed));
   return pinned;
 }
 
@@ -92,7 +107,7 @@ std::optional<PageId> PageCache::first_damaged() const { return parts_->loader.f
 std::optional<PageId> PageCache::take_suspect() { return parts_->loader.take_suspect(); }
 
 void PageCache::start_writing() {
-  CHECK(parts_->position.consistent());
+  CHECK(parts_->position.consistent() && parts_->base.gap() == nullptr);
   parts_->position.writable = true;
   parts_->note_caught_up(EditBudget::Role::kPrimary);
 }
@@ -116,6 +131,8 @@ Result<> PageCache::checkpoint(Duration spread, const std::stop_token& stop) {
 PageStatistics PageCache::statistics() const {
   const std::span<const Frame> frames = parts_->table.frames();
   const AbsentPages* const absent = parts_->files->absent();
+  std::uint64_t absent_pages = absent != nullptr ? std::max<std::uint64_t>(absent->count(), 1) : 0;
+  if (const Gap* gap = parts_->base.gap()) absent_pages = std::max<std::uint64_t>(gap->pages_left(), 1);
   return {.cached_pages = frames.size(),
           .dirty_pages = static_cast<std::uint64_t>(std::ranges::count_if(frames, &Frame::dirty)),
           .pages_read = parts_->base.disk_reads() + parts_->base.pages_unpacked(),
@@ -130,7 +147,7 @@ PageStatistics PageCache::statistics() const {
           .pages_logged = parts_->logged.count(),
           .pages_merged = parts_->merger.pages_merged(),
           .merge_backlog_bytes = parts_->pending.backlog(),
-          .absent_bytes = absent != nullptr ? std::max<std::uint64_t>(absent->count(), 1) * kPageBytes : 0,
+          .absent_bytes = absent_pages * kPageBytes,
           .stubs = parts_->stubs.statistics()};
 }
 

@@ -5,6 +5,7 @@
 #include "pages/evictor.h"
 #include "pages/fetcher.h"
 #include "pages/filler.h"
+#include "pages/gap_copies.h"
 #include "pages/local_source.h"
 #include "pages/place_return.h"
 #include "pages/prefaulter.h"
@@ -22,10 +23,10 @@ struct PageCache::Parts {
         files(std::move(the_files)),
         stubs(*this, options),
         base(
-            *files, FrameTable::capacity_within(cache_bytes) * kPageBytes, options.read_time,
-            [this] { return edits_and_versions(); }, [this] { pending.call_merger(); }),
+            *files, control.state().gap_from, FrameTable::capacity_within(cache_bytes) * kPageBytes,
+            options.read_time, [this] { return edits_and_versions(); }, [this] { pending.call_merger(); }),
         fetcher(files->absent() != nullptr && options.origin != nullptr
-                    ? std::make_unique<Fetcher>(*files->absent(), *options.origin, interruption.get_token())
+                    ? Fetcher::of_absent_pages(*files->absent(), *options.origin, interruption.get_token())
                     : nullptr),
         position(log, control.state()),
         pending(cache_bytes, options.pending_bytes(), [this] { return stubs.memory(); }),
@@ -37,7 +38,11 @@ struct PageCache::Parts {
             [this](const PagePin& pin) { stubs.note_leaving(pin); }),
         prefaulter(table),
         loader(base, pending, log, position),
-        logged(control.kept(), log, *files, table, pending, position),
+        gap_copies(base.gap() != nullptr
+                       ? std::make_unique<GapCopies>(*base.gap(), control, *files, table, loader, position,
+                                                     interruption.get_token())
+                       : nullptr),
+        logged(control.kept(), log, *files, base, table, pending, position),
         writer(control, log, *files, loader, logged, position),
         evictor(table, writer, position),
         merger(table, pending, loader, writer, position),
@@ -82,6 +87,7 @@ struct PageCache::Parts {
   Allowance prefetch_pins{table.capacity() / 8};
   Prefaulter prefaulter;
   Loader loader;
+  std::unique_ptr<GapCopies> gap_copies;
   LoggedPages logged;
   PageWriter writer;
   Evictor evictor;

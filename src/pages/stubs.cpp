@@ -174,7 +174,8 @@ void Stubs::offer(PageId id, const char* page) {
 
 void Stubs::renew(PageId id, const char* page, bool spoil) {
   // Until replay is consistent it may take a page back, and so give one position to two of its versions.
-  if (!parts_.position.consistent()) return;
+  // So it may a copy for a gap, which can be ahead of it.
+  if (!parts_.position.consistent() || parts_.base.gap() != nullptr) return;
   Stub stub;
   const bool had = load(id, stub);
   if (had && stub.position > page_position(page)) return;

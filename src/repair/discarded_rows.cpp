@@ -7,6 +7,7 @@
 
 #include "base/logging.h"
 #include "base/memory.h"
+#include "log/old_log.h"
 #include "pages/edit.h"
 #include "pages/patches.h"
 #include "pages/peek.h"
@@ -30,6 +31,34 @@ constexpr std::uint64_t kLookBack = 4 * kMiB;
 constexpr std::size_t kReadsAtOnce = 32;
 constexpr std::size_t kPieceBytes = 4 * kMiB;
 
+// The node's log, and after detach() the files that it had then.
+class LastingLog final : public LogSource {
+ public:
+  explicit LastingLog(Log& log) : log_(log) {}
+
+  Result<> detach(const Control& control, const History& history, Lsn from, Lsn to) {
+    const MutexLock lock(mutex_);
+    if (!old_) old_ = TRY(OldLog::open(control, history, from, to));
+    return {};
+  }
+
+  Result<std::size_t> read(Lsn from, Lsn limit, ByteSpan into) override {
+    MutexLock lock(mutex_);
+    if (!old_) {
+      lock.unlock();  // Or detach() might never get its turn.
+      Result<std::size_t> size = log_.read(from, limit, into);
+      lock.lock();
+      if (!old_) return size;
+    }
+    return old_->read(from, limit, into);
+  }
+
+ private:
+  Log& log_;
+  Mutex mutex_;
+  std::unique_ptr<OldLog> old_ GUARDED_BY(mutex_);
+};
+
 class RowLister {
  public:
   RowLister(const Control& control, Log& log, Discarded discarded)
@@ -48,6 +77,8 @@ class RowLister {
           return log_.read_raw(raw_start_ + i * kPieceBytes, rest.first(std::min(kPieceBytes, rest.size())));
         });
   }
+
+  Result<> detach() { return lasting_.detach(control_, history_, from_, discarded_.fork); }
 
   Result<> copy_pages(const std::function<void()>& on_copied) {
     near_fork_ = LogExcerpt::within(view_of(raw_.span()), raw_start_, history_);
@@ -81,7 +112,7 @@ class RowLister {
       if (commit != discarded_.commits.end() && commit->position == record.end) list(*commit++, record.edits);
       return {};
     };
-    TRY(for_each_record(log_, from_, near_fork_.start, replay));
+    TRY(for_each_record(lasting_, from_, near_fork_.start, replay));
     for (RecordCursor cursor = near_fork_.cursor(); const auto record = cursor.next();) TRY(replay(*record));
     return write_discarded(control_.data_dir(), discarded_);
   }
@@ -155,6 +186,7 @@ class RowLister {
 
   const Control& control_;
   Log& log_;
+  LastingLog lasting_{log_};
   Discarded discarded_;
   Lsn from_;
   Retention::Hold hold_;
@@ -183,7 +215,11 @@ void DiscardedRows::begin(const Control& control, Log& log, Discarded discarded)
   auto lister = std::make_shared<RowLister>(control, log, std::move(discarded));
   if (const Result<> kept = lister->keep_log(); !kept) return report_brief(kept.error());
   await_listing();
-  reach(Stage::kCopyingPages);
+  {
+    const std::lock_guard lock(mutex_);
+    stage_ = Stage::kCopyingPages;
+    detach_ = [lister] { return lister->detach(); };
+  }
   task_ = start_task("discarded-rows", [this, lister = std::move(lister)](const std::stop_token&) mutable {
     Result<> listed = lister->copy_pages([this] { reach(Stage::kReplaying); });
     reach(Stage::kReplaying);
@@ -191,13 +227,19 @@ void DiscardedRows::begin(const Control& control, Log& log, Discarded discarded)
     if (listed)
       report_info("rewind.rows_listed", "`tideline discarded` shows the rows of the discarded commits");
     if (!listed) report_brief(listed.error());
-    lister.reset();  // Its hold must not outlive the log.
+    lister.reset();
     reach(Stage::kIdle);
   });
 }
 
+void DiscardedRows::outlast_restart() {
+  if (const std::lock_guard lock(mutex_); !detach_ || detach_()) return;
+  await_listing();
+}
+
 void DiscardedRows::reach(Stage stage) {
   const std::lock_guard lock(mutex_);
+  if (stage == Stage::kIdle) detach_ = nullptr;  // The lister's hold must not outlive the log.
   stage_ = stage;
   reached_.notify_all();
 }

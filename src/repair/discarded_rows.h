@@ -22,6 +22,8 @@ class DiscardedRows {
   void await_pages() const { await(Stage::kReplaying); }
   // From any thread. Before the log is closed or dropped, or the listing is read.
   void await_listing() const { await(Stage::kIdle); }
+  // In place of that, before the log restarts. It must not be closed before the listing has ended.
+  void outlast_restart();
 
  private:
   enum class Stage : std::uint8_t { kCopyingPages, kReplaying, kIdle };
@@ -30,7 +32,8 @@ class DiscardedRows {
 
   mutable Mutex mutex_;
   mutable CondVar reached_;
-  Stage stage_ = Stage::kIdle;  // Guarded by mutex_.
+  Stage stage_ = Stage::kIdle;        // Guarded by mutex_.
+  std::function<Result<>()> detach_;  // For the listing that runs. Guarded by mutex_.
   Task task_;
 };
 

@@ -258,6 +258,7 @@ Result<> Repair::finish() {
       state.consistency_point = {};
       state.resync_mark.reset();
       state.note_whole();
+      state.gap_from.reset();
     }
     state.condition = Condition::kSound;
     state.consistency_point = std::max(state.consistency_point, copied_.consistency_point);

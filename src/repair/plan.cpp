@@ -23,7 +23,7 @@ Lsn fork_of(const RepairFacts& facts) {
 // What a catch-up by pages need not fetch. Zero where it must not run.
 std::uint64_t skippable_bytes(const RepairFacts& facts) {
   const PrimaryFacts& primary = facts.primary;
-  if (!primary.recorded() || primary.starved) return 0;
+  if (!primary.recorded() || primary.starved || facts.state.gap_from) return 0;
   return std::min(primary.saved, primary.needed_by_others).bytes_since(fork_of(facts));
 }
 

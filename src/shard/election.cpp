@@ -40,6 +40,11 @@ bool vouches_alone(const ShardRecord& record, const NodeReport* report) {
          (timeline == record.timeline && std::ranges::count(lineage, recorded) > 0);
 }
 
+// Whether it can flush log of that history without copying pages first.
+bool can_follow(const NodeReport& node, const History& history) {
+  return (node.sound || node.has_gap) && node.ceiling <= node.history.fork_from(history);
+}
+
 // A node that was rebuilt has left older log to the archive.
 bool needs_archive(const NodeReport& node, const NodeReport& best) {
   return &best != &node && std::min(node.end, node.history.fork_from(best.history)) < best.start;
@@ -149,7 +154,7 @@ const NodeReport& best_log(const ShardRecord& record, Reports reports, std::stri
 }
 
 bool can_adopt(const NodeReport& node, const History& history) {
-  return node.sound && node.ceiling <= node.history.fork_from(history);
+  return node.sound && can_follow(node, history);
 }
 
 bool predates_rollback(const ShardRecord& record, const NodeReport& node) {
@@ -167,7 +172,7 @@ Timeline last_written(const NodeReport& report) {
 
 bool has_forgotten_timeline(const NodeReport& report, const History& history, const ShardRecord& record) {
   const Timeline written = last_written(report);
-  return report.sound && written.number > record.last_cut() &&
+  return (report.sound || report.has_gap) && written.number > record.last_cut() &&
          std::ranges::count(history.entries(), written, &History::Entry::timeline) == 0;
 }
 
@@ -228,7 +233,7 @@ bool starts_alone(const ShardRecord& record, const std::string& self, Reports re
   const History& history = best_log(record, reports, self).history;
   return std::ranges::none_of(reports, [&](const NodeReport& other) {
     return may_be_sync(record, self, other.name) &&
-           (other.copying || (can_adopt(other, history) && !predates_rollback(record, other)));
+           (other.copying || (can_follow(other, history) && !predates_rollback(record, other)));
   });
 }
 
@@ -247,7 +252,7 @@ Result<std::string> choose_relief(const ShardRecord& record, const Symptom& symp
   std::vector<const NodeReport*> able;
   for (const Member& member : record.members) {
     const NodeReport* node = report_of(reports, member.name);
-    if (node == nullptr || !well(*node) || record.is_barred(member.name)) continue;
+    if (node == nullptr || !well(*node) || node->has_gap || record.is_barred(member.name)) continue;
     const bool has_partner = std::ranges::any_of(reports, [&](const NodeReport& other) {
       return well(other) && may_be_sync(record, member.name, other.name);
     });
@@ -326,6 +331,8 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
   if (record.is_barred(self) && mandate != Mandate::kAcceptDataLoss)
     return wait_because(
         fmt::format("it is barred from leading; to lift that, run `tideline node unbar {}`", self));
+  if (own->has_gap)
+    return wait_because("this node lacks pages that changed while it was away, so another must lead");
   if (!can_adopt(*own, best_log(record, reports, self).history) ||
       (predates_rollback(record, *own) && mandate != Mandate::kAcceptDataLoss)) {
     return wait_because("this node must be rewound or resynced before it can lead");

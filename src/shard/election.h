@@ -30,6 +30,8 @@ struct NodeReport {
   Lsn owed;     // Log up to here is saved. While its own ends earlier, it may have dropped or lost the rest.
   bool trusted = false;
   bool sound = false;  // Replay alone makes its pages usable.
+  bool has_gap =
+      false;  // It would be sound, had it not leapt over log. It follows and serves, but cannot lead.
 
   // These decide only when to try, and who.
   bool leading = false;  // It is primary on `promised`, or campaigns for it.

@@ -41,7 +41,7 @@ TEST(Control, LosesNothingToDamageInEitherSlotAndMendsIt) {
 TEST(Control, RefusesDamageInBothSlotsAndUnknownVersions) {
   const ScratchDir dir;
   store_state(dir);
-  overwrite(dir, 0, Format{"TIDECTRL", 8}.seal("newer"));
+  overwrite(dir, 0, Format{"TIDECTRL", 9}.seal("newer"));
   EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kUnsupported));
   EXPECT_TRUE(
       fails_with(Control::open(dir.path(), Control::IfDamaged::kAwaitResync), ErrorCode::kUnsupported));
@@ -68,6 +68,21 @@ TEST(Control, KeepsAnOriginBesideAResyncMarkAndPatches) {
     must(must(Control::open(dir.path()))->update([&](ControlState& state) { state = wanted; }));
     EXPECT_TRUE(must(Control::peek(dir.path())) == wanted);
   }
+}
+
+TEST(Control, KeepsAGapBesideAllElseAndIsThenRefusedByOlderPrograms) {
+  const ScratchDir dir;
+  ControlState wanted = kState;
+  wanted.gap_from = Lsn(11);
+  wanted.patches = {{.number = 9}};
+  for (const int parts : {0, 1, 2, 3}) {
+    wanted.origin = parts % 2 == 0 ? std::nullopt : std::optional(Origin{Lsn(7), 8, true, "address"});
+    wanted.resync_mark = parts < 2 ? std::nullopt : std::optional(ResyncMark{.pages = 10});
+    must(must(Control::open(dir.path()))->update([&](ControlState& state) { state = wanted; }));
+    EXPECT_TRUE(must(Control::peek(dir.path())) == wanted);
+  }
+  const Bytes stored = must(read_file(dir.path() / "control"));
+  EXPECT_TRUE(fails_with(Format{"TIDECTRL", 7, 1}.open(stored), ErrorCode::kUnsupported));
 }
 
 TEST(Control, GrowsWithItsHistory) {

@@ -9,12 +9,12 @@ constexpr std::size_t kMostHosts = 9;
 
 // The starts of fault points' names.
 constexpr auto kDelicateSteps = std::to_array<std::string_view>(
-    {"election.",    "election.fenced", "fence.",      "promotion.",   "promotion.recorded",
-     "sync_set.",    "switchover.",     "follow.",     "rewind.",      "rewind.before_",
-     "resync.",      "catch_up.",       "checkpoint.", "pages.",       "control.",
-     "log.sync",     "log.segment.",    "log.before_", "log.restart.", "log.kept.",
-     "archive.",     "backup.",         "expire.",     "txn.clean.",   "stream.before_ack",
-     "stream.relay."});
+    {"election.",     "election.fenced", "fence.",      "promotion.",   "promotion.recorded",
+     "sync_set.",     "switchover.",     "follow.",     "rewind.",      "rewind.before_",
+     "resync.",       "catch_up.",       "checkpoint.", "pages.",       "control.",
+     "log.sync",      "log.segment.",    "log.before_", "log.restart.", "log.kept.",
+     "archive.",      "backup.",         "expire.",     "txn.clean.",   "stream.before_ack",
+     "stream.relay.", "leap.before_",    "gap."});
 
 void later(Duration delay, std::function<void()> action) {
   start_task("timer", [delay, action = std::move(action)](const std::stop_token&) {
@@ -70,7 +70,7 @@ Faults::Faults(Shard& shard) : shard_(shard) {
   // Nor is so little worth packing, or sharing among threads, so half of the runs force each of those.
   std::set<std::string_view> overruled;
   for (const char* point : {"pages.share_by_cost", "pages.patches_by_size", "stream.threads_by_size",
-                            "replay.reader_deals", "resync.has_room"}) {
+                            "replay.reader_deals", "resync.has_room", "leap.by_size"}) {
     if (dice().one_in(2)) overruled.insert(point);
   }
   world().at_fault_point = [this, spell, overruled](std::string_view point) -> Result<> {
@@ -83,6 +83,7 @@ Faults::Faults(Shard& shard) : shard_(shard) {
     if (point == "log.kept.before_keep") count("log segments kept");
     if (point == "log.kept.before_install") count("collections of kept log");
     if (point == "pages.give_back_places") count("returns of logged pages' space");
+    if (point == "gap.before_whole") count("gaps filled");
     if (point == "pages.merge") count("merges of pending edits");
     if (point == "checkpoint.patches_written") count("patch files written");
     if (point == "pages.read_patches") count("patch files read");

@@ -36,6 +36,10 @@ class Host {
   [[nodiscard]] bool up() const { return process != nullptr; }
   [[nodiscard]] bool is(NodeState state) const { return status && status->state == state; }
   [[nodiscard]] bool serves() const { return is(NodeState::kPrimary) || is(NodeState::kStandby); }
+  // It serves, but still takes pages from the others.
+  [[nodiscard]] bool has_gap() const {
+    return is(NodeState::kStandby) && status->last_rejoin && !status->last_rejoin->whole_after;
+  }
   [[nodiscard]] simulated::Mount& mount() const { return machine.mounts.at(machine.name); }
   [[nodiscard]] simulated::Disk& disk() const { return *mount().disk; }
   [[nodiscard]] Member member() const;

@@ -5,9 +5,11 @@
 namespace tideline::simulation {
 namespace {
 
-constexpr std::array<std::string_view, 8> kSteps{
-    "rewind.planned",    "rewind.marked",   "rewind.batch_copied",     "rewind.before_sync",
-    "rewind.before_cut", "rewind.finished", "catch_up.before_restart", "follow.before_stream"};
+constexpr std::array<std::string_view, 12> kSteps{
+    "leap.before_restart", "gap.before_list",         "gap.batch",
+    "gap.before_whole",    "rewind.planned",          "rewind.marked",
+    "rewind.batch_copied", "rewind.before_sync",      "rewind.before_cut",
+    "rewind.finished",     "catch_up.before_restart", "follow.before_stream"};
 
 void cut_off(Shard& shard, Faults& faults, Host& host, Duration lasts) {
   std::vector<Machine*> others{&shard.etcd.machine};
@@ -48,7 +50,7 @@ void disturb_a_rejoin(Shard& shard, Load& load, Faults& faults) {
   dice().one_in(2) ? old.kill(1h) : old.cut_power(1h);
   load.await_writes("the loss of a primary that ran ahead");
   const std::string_view step = dice().pick(kSteps);
-  if (step.starts_with("catch_up") || dice().one_in(3)) (void)churn(shard.primary());
+  if (!step.starts_with("rewind") || dice().one_in(3)) (void)churn(shard.primary());
 
   const auto disturb = std::make_shared<std::function<void()>>([&, way = dice().below(4)] {
     const Duration lasts = dice().between(0s, 3s);

@@ -134,7 +134,7 @@ class Scenario {
            std::ranges::all_of(shard_.members(), [&](const Host* host) {
              return host->is(host->config.name == record.primary ? NodeState::kPrimary
                                                                  : NodeState::kStandby) &&
-                    host->status->trusted &&
+                    host->status->trusted && !host->has_gap() &&
                     (host->is(NodeState::kPrimary) || host->status->following == record.primary);
            });
   }

@@ -80,6 +80,7 @@ void Watch::check_second_copy(const Host& host, const NodeStatus& status) {
 
 void Watch::hear(const Host& host, std::string_view event, std::string_view message) {
   if (event == "follow.copied_pages") count("catch-ups by pages");
+  if (event == "gap.opened") count("leaps");
   if (event == "catch_up.chosen") count("absences weighed");
   if (event == "rewind.done") count("rewinds that copied");
   if (event == "rewind.rows_listed") count("listings of discarded rows");

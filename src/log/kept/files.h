@@ -49,6 +49,9 @@ class KeptFiles {
   // No file is renamed or given up meanwhile.
   [[nodiscard]] std::unique_lock<Mutex> hold_still() NOT_ANALYSED { return std::unique_lock(moving_mutex_); }
 
+  // See OldLog.
+  [[nodiscard]] std::atomic<int>& old_log_readers() { return old_log_readers_; }
+
   // For the owner of the records.
 
   // Durably, and for good.
@@ -117,6 +120,7 @@ class KeptFiles {
   std::atomic<std::uint64_t> last_pack_ = 0;
   std::atomic<std::uint64_t> bytes_ = 0;
   std::atomic<std::uint64_t> uncounted_bytes_ = 0;
+  std::atomic<int> old_log_readers_ = 0;
   std::atomic<std::uint64_t> needed_records_ = 0;
   std::atomic<std::uint64_t> lost_records_ = 0;
   std::atomic<std::uint64_t> moved_bytes_ = 0;

@@ -140,7 +140,8 @@ Json certificate_ends_of(const NodeStatus& status) {
 Json json_of(const Rejoin& rejoin) {
   return {{"method", name_of(rejoin.method)},
           {"bytes_copied", rejoin.bytes_copied},
-          {"seconds", seconds_of(rejoin.took)}};
+          {"seconds", seconds_of(rejoin.took)},
+          {"whole_seconds", rejoin.whole_after ? Json(seconds_of(*rejoin.whole_after)) : Json()}};
 }
 
 Json json_of(const RewindSummary& summary) {

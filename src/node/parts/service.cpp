@@ -108,9 +108,22 @@ void Service::let_clients_in(NodeState state, std::string reason) {
 Result<> Service::serve_as_standby_if(const std::function<Result<>()>& permission, std::string reason) {
   const MutexLock lock(door_mutex_);
   TRY(permission());
-  standing_.rejoined(repairs_.finish_rejoin());
+  Rejoin rejoin = repairs_.finish_rejoin();
+  if (!storage_.control().state().gap_from) rejoin.whole_after = rejoin.took;
+  standing_.rejoined(rejoin);
   let_clients_in(NodeState::kStandby, std::move(reason));
   return {};
+}
+
+void Service::note_whole(std::uint64_t bytes_copied) {
+  const MutexLock lock(door_mutex_);
+  repairs_.note_repair(RejoinMethod::kReplay, bytes_copied);
+  std::optional<Rejoin> rejoin = standing_.view().last_rejoin;
+  if (!clients_in_ || !rejoin) return;
+  const Rejoin whole = repairs_.finish_rejoin();
+  rejoin->bytes_copied = whole.bytes_copied;
+  rejoin->whole_after = whole.took;
+  standing_.rejoined(*rejoin);
 }
 
 bool Service::has_clients_in() const {

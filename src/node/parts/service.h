@@ -30,6 +30,8 @@ class Service {
   // Ends a rejoin, if `permission` is given. has_clients_in() waits meanwhile, so it misses no permission.
   [[nodiscard]] Result<> serve_as_standby_if(const std::function<Result<>()>& permission, std::string reason);
   // These three are for any thread. See roles/rollback_fence.h.
+  // From any thread, once the gap is filled.
+  void note_whole(std::uint64_t bytes_copied);
   [[nodiscard]] bool has_clients_in() const;
   void note_permitted(const Seat& standby);
   [[nodiscard]] std::map<std::string, Incarnation> permitted() const;

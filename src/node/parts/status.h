@@ -42,6 +42,7 @@ struct Rejoin {
   RejoinMethod method = RejoinMethod::kReplay;
   std::uint64_t bytes_copied = 0;
   Duration took{};
+  std::optional<Duration> whole_after;  // Until it needed no other node's pages. Empty while it does.
 };
 
 struct WorkProgress {

@@ -145,7 +145,8 @@ void Storage::describe_locked(NodeReport& report) {
     report.start = log->start();
     report.short_of_room = log->disk_room().for_writes <= report.end;
     report.replayed = state.redo;
-    report.sound = state.condition == Condition::kSound;
+    report.sound = state.condition == Condition::kSound && !state.gap_from;
+    report.has_gap = state.condition == Condition::kSound && state.gap_from;
     report.copying = state.condition == Condition::kResyncing;
   } else {
     report.trusted = false;

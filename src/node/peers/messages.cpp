@@ -66,6 +66,7 @@ constexpr auto kFields<NodeReport> = std::tuple{
     Field{33, &NodeReport::notices},
     Field{34, &NodeReport::inheritance},
     Field{35, &NodeReport::level},
+    Field{40, &NodeReport::has_gap},
 };
 
 template <>

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "node/archiving/archive_deputy.h"
+#include "node/roles/following/leaping.h"
 #include "node/roles/following/repair_run.h"
 #include "node/roles/following/stream_limits.h"
 #include "runtime/fault.h"
@@ -15,6 +16,7 @@ class Follower {
 
   role::Parted run() {
     Result<> outcome = repairs_.prepare();
+    if (outcome && node_.service.instance() == nullptr) outcome = leap_if_far_behind(node_, link_, choice_);
     if (outcome) outcome = stream();
     if (outcome && by_pages_ && !link_.receiver().failure() && !node_.turn.stop.stop_requested())
       outcome = copy_and_stream();
@@ -74,6 +76,7 @@ class Follower {
       return outcome;
     }
 
+    const Task filling = start_filling_gap(node_, link_, ended.token());
     const auto archiving = offer_to_archive(node_.storage, node_.links, node_.links.repo);
     node_.service.clients->hold_logins({});
     outcome = admission_.await_serving(ended.token());

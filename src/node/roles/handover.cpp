@@ -32,6 +32,7 @@ Result<Member> choose_successor(Storage& storage, Links& links, const Leader& le
   if (record.is_barred(wanted))
     return fail(ErrorCode::kInvalid, "{0} is barred from leading; first run `tideline node unbar {0}`",
                 wanted);
+  Names with_gaps;
   for (const Instant began = now();;) {
     std::vector<StandbyProgress> fit = leader.standbys();
     const bool any_connected = std::ranges::any_of(fit, &StandbyProgress::connected);
@@ -39,6 +40,14 @@ Result<Member> choose_successor(Storage& storage, Links& links, const Leader& le
       return !standby.present || !standby.serving || record.member(standby.name) == nullptr ||
              record.is_barred(standby.name) || (!wanted.empty() && standby.name != wanted);
     });
+    const std::size_t passed_over = std::erase_if(
+        fit, [&](const StandbyProgress& standby) { return std::ranges::count(with_gaps, standby.name) > 0; });
+    if (fit.empty() && passed_over > 0) {
+      const std::string name = std::exchange(with_gaps, {}).front();
+      if (now() < began + kCatchUpTime && sleep_for(100ms, stop)) continue;
+      return fail(ErrorCode::kTimeout,
+                  "{} still copies the pages that changed while it was away; retry once it is whole", name);
+    }
     if (fit.empty()) {
       // A standby that has just begun to serve says so with its next report.
       if (any_connected && now() < began + links.config.failover_timeout && sleep_for(5ms, stop)) continue;
@@ -50,6 +59,13 @@ Result<Member> choose_successor(Storage& storage, Links& links, const Leader& le
       return std::tuple(standby.room.for_writes > end, standby.current(),
                         !links.others->too_weak(standby.name), standby.replayed);
     });
+    // It would refuse the role, but only after the clients have been drained.
+    if (const auto report = links.peers->ask(*record.member(best.name),
+                                             {.patience = links.config.failover_timeout / 10}, stop);
+        report && report->has_gap) {
+      with_gaps.push_back(best.name);
+      continue;
+    }
     const std::uint64_t lag = storage.log().written().get().bytes_since(best.replayed);
     // Writes pause while it replays what it lacks.
     if (best.replay_lag != Lag::kFar && best.flush_lag != Lag::kFar) return *record.member(best.name);

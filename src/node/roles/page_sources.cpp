@@ -68,8 +68,8 @@ std::vector<Member> standbys_to_copy_from(const ShardRecord& record, Reports rep
   std::vector<Member> standbys;
   for (const Member& member : record.members) {
     const NodeReport* report = report_of(reports, member.name);
-    if (report != nullptr && report->serving && report->hears_primary && !report->vitals.symptom &&
-        report->history == primary.history &&
+    if (report != nullptr && report->serving && !report->has_gap && report->hears_primary &&
+        !report->vitals.symptom && report->history == primary.history &&
         (leader == nullptr || std::ranges::count(leader->behind, member.name) == 0)) {
       standbys.push_back(member);
     }

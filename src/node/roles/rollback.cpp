@@ -71,6 +71,9 @@ Result<repo::RestorePlan> make_plan(Standing& standing, Links& links, const Roll
                                     const std::stop_token& stop) {
   const std::string& self = links.config.name;
   if (!standing.view().serving()) return fail(ErrorCode::kUnavailable, "{} does not serve", self);
+  if (standing.report().has_gap)
+    return fail(ErrorCode::kUnavailable,
+                "{} still copies the pages that changed while it was away; retry soon", self);
   const ShardRecord record = TRY(links.records.refresh(stop));
   if (std::ranges::count(request.lost, self) > 0)
     return fail(ErrorCode::kInvalid, "{} is to lead; it cannot be left out", self);
@@ -104,7 +107,7 @@ class Preparation {
   Result<> run(CopyProgress& progress, const std::stop_token& stop) {
     before_ = TRY(links_.records.refresh(stop));
     if (before_.electing() || before_.timeline != storage_.log().history().newest() ||
-        storage_.control().state().condition != Condition::kSound)
+        storage_.control().state().condition != Condition::kSound || storage_.control().state().gap_from)
       return fail(ErrorCode::kConflict, "a failover or a repair is under way");
     lease_ = TRY(repo::ReaderLease::take(repository_, plan_.needs_from(), stop));
     staged_.history = summary_.history =

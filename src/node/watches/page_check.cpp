@@ -77,8 +77,9 @@ void PageCheck::run(const std::stop_token& stop) {
   std::optional<std::uint64_t> step;
   Instant next_recheck;
   for (Instant due = now(); rest(std::min(interval / static_cast<std::int64_t>(steps), kLongestGap), stop);) {
-    if (!standing_.view().serving() || storage_.control().state().lacks_pages()) continue;
-    steps = storage_.control().state().page_count / kStepPages + 1;
+    const ControlState state = storage_.control().state();
+    if (!standing_.view().serving() || state.lacks_pages() || state.gap_from) continue;
+    steps = state.page_count / kStepPages + 1;
     if (now() >= next_recheck) {
       next_recheck = now() + std::min(interval, kLongestGap);
       std::unique_lock lock(mutex_);

@@ -82,7 +82,7 @@ class Survey {
 
  private:
   Result<> read_pages() {
-    if (state_.lacks_pages()) return fail(ErrorCode::kCorrupt, "pages are absent");
+    if (state_.lacks_pages() || state_.gap_from) return fail(ErrorCode::kCorrupt, "pages are absent");
     files_ = TRY(PageFiles::open(folder_.control, 0));
     const Result<> patches = add_patched_pages(folder_.control, patched_);
     kept_.slices.resize((files_->page_count() + kept_.slice_pages - 1) / kept_.slice_pages);

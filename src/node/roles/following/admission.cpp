@@ -58,6 +58,10 @@ Result<> Admission::catch_up(const std::stop_token& stop) {
   const Lsn least =
       std::max({primary.saved, link_.receiver().primary().saved, primary.history.entries().back().start + 1});
   await_unrivalled_primary(stop);
+  // A page that must come from the primary does not keep this thread from following the next one.
+  const auto heed_stop = std::make_shared<const std::function<Result<>()>>(
+      [&] { return stop.stop_requested() ? fail(ErrorCode::kStopped, "the stream has ended") : Result<>(); });
+  Reading::of_this_task().check_interrupt = heed_stop;
   PositionTrail saved(kCurrentWithin);
   bool is_vetted = !needs_vetting(node_.storage);
   while (!stop.stop_requested() && !instance.failure()) {

@@ -5,6 +5,7 @@
 #include "node/roles/lost_numbers.h"
 #include "node/roles/page_sources.h"
 #include "node/roles/shared_origin.h"
+#include "pages/gap_fill.h"
 #include "runtime/backoff.h"
 #include "shard/rollback.h"
 
@@ -86,7 +87,8 @@ Result<> RepairRun::cut() {
   const History& history = primary.history;
   Log& log = node_.storage.log();
   const Lsn fork = log.history().fork_from(history);
-  if (log.saved().get() > fork) {
+  const Instance* const instance = node_.service.instance();
+  if (log.saved().get() > fork || (instance != nullptr && newest_copy_in(instance->cache()) > fork)) {
     node_.service.close_instance(NodeState::kRewinding,
                                  "an operator gave up log that this node has replayed");
     // The checkpointer may have written past the fork meanwhile.

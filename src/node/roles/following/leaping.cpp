@@ -1,0 +1,107 @@
+#include "node/roles/following/leaping.h"
+
+#include "base/logging.h"
+#include "log/tightest_disk.h"
+#include "node/duties/page_vetting.h"
+#include "node/roles/page_sources.h"
+#include "pages/gap_fill.h"
+#include "repair/leap.h"
+#include "runtime/backoff.h"
+
+namespace tideline {
+namespace {
+
+std::vector<Member> whole_standbys(const FollowingNode& node, const LeaderLink& link,
+                                   const std::stop_token& stop) {
+  const ShardRecord record = *node.links.records.known();
+  const Canvass answers =
+      node.links.peers->canvass(record.members, {.patience = node.config.failover_timeout / 10}, stop);
+  std::vector<Member> standbys = standbys_to_copy_from(record, answers.reports, link.primary());
+  std::erase_if(standbys,
+                [&](const Member& member) { return report_of(answers.reports, member.name)->lacks_pages; });
+  return standbys;
+}
+
+Lsn held_by_other_members(const FollowingNode& node, const NodeReport& leader) {
+  Lsn held = Lsn::max();
+  for (const ShardRecord record = *node.links.records.known(); const Member& member : record.members) {
+    const auto need = leader.needs.find(member.name);
+    if (member.name != node.config.name)
+      held = std::min(held, need != leader.needs.end() ? need->second : Lsn());
+  }
+  for (const auto& [name, from] : leader.needs) {
+    if (name != node.config.name) held = std::min(held, from);
+  }
+  return held;
+}
+
+// A node with a gap cannot lead, so the shard must survive the loss of its primary without it.
+Result<> require_successor(const FollowingNode& node, const LeaderLink& link) {
+  const ShardRecord record = *node.links.records.known();
+  const auto may_lead = [&](const Member& member) {
+    return !record.is_barred(member.name) && !record.is_newcomer(member.name);
+  };
+  if (!link.last_report().lacks_pages &&
+      std::ranges::any_of(whole_standbys(node, link, node.turn.stop), may_lead))
+    return {};
+  return fail(ErrorCode::kUnavailable, "no other standby that could lead is whole and current");
+}
+
+Result<> require_fit_to_leap(const FollowingNode& node, const LeaderLink& link, const RepairFacts& facts,
+                             Lsn target) {
+  if (node.links.records.known()->level < FeatureLevel::kRelease7 || needs_vetting(node.storage))
+    return fail(ErrorCode::kUnsupported, "the upgrade has not finished");
+  const ReservedDisk disk = TRY(tightest_disk(node.config.data_dir, LogOptions().reserve_bytes));
+  TRY(weigh_leap({.repair = facts,
+                  .log_for_each_page = sample_log_for_each_page(node.storage.log()),
+                  .free_bytes = disk.free_bytes - std::min(disk.free_bytes, disk.reserve_bytes),
+                  .deadline = node.config.rejoin_deadline},
+                 target));
+  return require_successor(node, link);
+}
+
+}  // namespace
+
+Result<> leap_if_far_behind(const FollowingNode& node, const LeaderLink& link, const RepairChoice& choice) {
+  const RepairFacts facts = choice.facts();
+  const std::optional<Lsn> target = leap_target(facts, held_by_other_members(node, link.last_report()));
+  if (!target || choice.resync_waits()) return {};
+  if (const Result<> fit = require_fit_to_leap(node, link, facts, *target); !fit) {
+    report_info("catch_up.chosen", "it catches up before it serves, since {}", fit.error().message);
+    return {};
+  }
+  TRY(leap(node.storage, *target));
+  report_info("gap.opened",
+              "it skips {} MiB of log, to {}, and takes the pages that changed from the other nodes",
+              target->bytes_since(facts.state.redo) / kMiB, *target);
+  return {};
+}
+
+Task start_filling_gap(const FollowingNode& node, const LeaderLink& link,
+                       const std::stop_token& stream_ended) {
+  if (!node.storage.control().state().gap_from) return {};
+  return start_task("gap-filler", [&node, &link, stream_ended](const std::stop_token& own) {
+    const EitherStop either(own, stream_ended);
+    const std::stop_token stop = either.token();
+    PageCache& cache = node.service.instance()->cache();
+    const auto archived = [&node] {
+      return node.config.repo.empty() ? Lsn::max()
+                                      : std::max(node.storage.archived(), node.storage.in_second());
+    };
+    std::string told;
+    for (Backoff pause(10ms, 500ms); !stop.stop_requested(); sleep_for(pause.next(), stop)) {
+      PageSources sources(node.config, node.links.peers->self(), whole_standbys(node, link, stop),
+                          link.leader(), link.primary(), stop);
+      const Result<std::uint64_t> copied =
+          fill_gap(node.storage.control(), cache, sources.sources().pages, archived, stop);
+      if (copied) {
+        report_info("gap.closed", "this node is whole again, after copying {} MiB of pages", *copied / kMiB);
+        return node.service.note_whole(*copied);
+      }
+      if (!stop.stop_requested() && std::exchange(told, copied.error().message) != copied.error().message)
+        report_warning("gap.failed", "{}", told);
+    }
+  });
+}
+
+}  // namespace tideline

@@ -1,0 +1,63 @@
+"""An old primary that is far behind serves at once, and copies the pages that changed behind that."""
+
+import threading
+from contextlib import suppress
+
+import psycopg
+from harness import STEADY, eventually, position, sql
+
+BOOKS = "SELECT sum(balance), count(*), sum(length(note)) FROM accounts"
+
+
+def test_it_serves_first_and_still_tells_what_it_discarded(new_shard):
+    shard = new_shard().up(settings=[STEADY])
+    shard.sql("CREATE TABLE accounts (id int PRIMARY KEY, balance int, note text)")
+    shard.sql("INSERT INTO accounts SELECT n, 0, repeat('a', 500) FROM generate_series(1, 5000) n")
+    conninfo = shard.conninfo("n1")
+    shard.run("pause")
+    shard.await_replay()
+
+    def pay_unacknowledged():
+        with suppress(psycopg.Error):
+            sql(conninfo, "UPDATE accounts SET balance = 7, note = '' WHERE id = 1")
+
+    shard.kill("n2", "n3")
+    before = position(shard.node("n1")["flushed_lsn"])
+    payer = threading.Thread(target=pay_unacknowledged)
+    payer.start()
+    eventually("the payment is in n1's log", lambda: position(shard.node("n1")["flushed_lsn"]) > before + 100)
+    shard.kill("n1")
+    payer.join()
+    for name in ("n2", "n3"):
+        shard.run("cluster", "start", name)
+        shard.await_state(name, "catching_up")
+    shard.run("failover", "--accept-data-loss")
+    shard.run("resume")
+    shard.sql("UPDATE accounts SET balance = id % 2 * 2 - 1, note = repeat('b', 400)")
+    missed = shard.saved()
+
+    def nobody_else_needs_it():
+        holders = shard.node(shard.primary())["log"]["held_by"]
+        others = [each for each in holders if each["holder"] not in ("standby n1", "checkpoint")]
+        return all(position(each["from_lsn"]) >= missed for each in others)
+
+    eventually("only n1 lacks that log", nobody_else_needs_it)
+    faults = "leap.by_size=fail,gap.before_whole=fail"
+    shard.run("cluster", "start", "n1", env={"TIDELINE_FAULTS": faults})
+    shard.await_state("n1", "standby")
+    assert shard.node("n1")["last_rejoin"]["whole_seconds"] is None
+    assert shard.sql(BOOKS, node="n1") == [(0, 5000, 5000 * 400)]
+    assert shard.node("n1")["absent_bytes"] > 0
+    assert "not whole yet" in shard.run("status").stdout
+    assert "n1 serves, but is not whole yet" in shard.refusal("status", "--wait", "1s")
+    [lost] = shard.json("discarded", "n1")["transactions"]
+    assert [write["after"] for write in lost["writes"]] == ["(id, balance, note)=(1, 7, )"]
+
+    shard.kill("n1")
+    shard.run("cluster", "start", "n1")
+    shard.run("status", "--wait", "60s")
+    rejoin = shard.node("n1")["last_rejoin"]
+    assert rejoin["whole_seconds"] >= rejoin["seconds"] and rejoin["bytes_copied"] > 0
+    shard.run("compare")
+    shard.run("switchover", "--to", "n1")
+    assert shard.sql(BOOKS) == [(0, 5000, 5000 * 400)]

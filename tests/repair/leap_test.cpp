@@ -1,0 +1,204 @@
+// A standby leaps over the log that it missed, and takes the pages that changed from its primary.
+#include "repair/leap.h"
+
+#include "log/old_log.h"
+#include "pages/gap_fill.h"
+#include "pages/patches.h"
+#include "runtime/fault.h"
+#include "runtime/promise.h"
+#include "support/page_load.h"
+
+namespace tideline {
+namespace {
+
+constexpr PageRange kEveryPage{PageId{0}, 600};
+constexpr PageRange kMoving{PageId{0}, 400};
+constexpr PageId kMoved{7};
+
+class OpenFolder final : public DataFolder {
+ public:
+  explicit OpenFolder(TestStorage& storage) : storage_(storage) {}
+  Control& control() const override { return *storage_.control; }
+  bool has_log() const override { return true; }
+  Log& log() const override { return *storage_.log; }
+  Result<> open_log() override { return {}; }
+  void close_log() override {}
+  Result<> reshaping(const std::function<Result<>()>& work) override { return work(); }
+
+ private:
+  TestStorage& storage_;
+};
+
+class Leaping : public testing::Test {
+ protected:
+  // Every page has a patch. Most change again in the gap, in the same places.
+  Leaping() {
+    primary_.lead();
+    node_.follow(primary_);
+    change(kEveryPage);
+    node_.catch_up_with(primary_);
+    must(node_.cache->checkpoint());
+    change(kEveryPage);
+    await_redo(node_, primary_.log->end());
+    node_.close();
+    change(kMoving);
+    node_.open_log();
+    CHECK(!node_.control->state().patches.empty());
+    OpenFolder folder(node_);
+    must(leap(folder, primary_.log->end()));
+    node_.open_cache();
+  }
+
+  void change(PageRange range) {
+    touch_pages(*primary_.cache, random_, range, static_cast<int>(range.count) * 8);
+    CHECK(primary_.log->saved().wait(primary_.log->end()));
+  }
+
+  Result<std::uint64_t> fill(const std::stop_token& stop = {}) {
+    return fill_gap(*node_.control, *node_.cache, primary_.cache->source(), Lsn::max, stop);
+  }
+
+  // Readers then get copies, and nobody else does.
+  Task supply_readers() {
+    return start_task("filler", [this](const std::stop_token& stop) {
+      const ArmedFault held("gap.batch", [] { return fail(ErrorCode::kDiskFull, "held back"); });
+      (void)fill(stop);
+    });
+  }
+
+  void expect_the_primarys_pages() {
+    node_.follow(primary_);
+    node_.catch_up_with(primary_);
+    EXPECT_EQ(contents_of(*node_.cache, kEveryPage.count), contents_of(*primary_.cache, kEveryPage.count));
+  }
+
+  std::mt19937_64 random_{1};
+  TestStorage primary_;
+  TestStorage node_{patching(16 * kMiB)};
+};
+
+TEST_F(Leaping, ReadersGetEveryPageBeforeTheNodeIsWhole) {
+  const Task filler = supply_readers();
+  change(kMoving);
+  expect_the_primarys_pages();
+  EXPECT_TRUE(node_.control->state().gap_from);
+}
+
+TEST_F(Leaping, OnlyThePagesThatChangedAreCopiedAndTheOthersKeepTheirPatches) {
+  EXPECT_LE(must(fill()), kMoving.count * kPageBytes);
+  EXPECT_FALSE(node_.control->state().gap_from);
+  node_.crash();
+  expect_the_primarys_pages();
+}
+
+TEST_F(Leaping, NobodyReadsACopyBeforeReplayHasPassedIt) {
+  change({kMoved, 1});
+  const Task filler = supply_readers();
+  const Promise<Lsn> replayed_then;
+  const Task reader = start_task("reader", [&](const std::stop_token&) {
+    const PagePin pin = must(node_.cache->pin(kMoved));
+    replayed_then.keep(node_.cache->applied());
+  });
+  while (!node_.cache->holds(kMoved)) sleep_for(1ms);
+  EXPECT_FALSE(replayed_then.wait_until(now() + 100ms));
+  node_.follow(primary_);
+  EXPECT_EQ(replayed_then.get(), primary_.log->end());
+}
+
+TEST_F(Leaping, ACopyThatACrashToreIsCopiedAgain) {
+  {
+    const ArmedFault crash("gap.before_whole", [] { return fail(ErrorCode::kIo, "it crashes"); });
+    ASSERT_FALSE(fill());
+  }
+  node_.close();
+  damage_page_on_disk(node_, kMoved);
+  node_.open();
+  must(fill());
+  expect_the_primarys_pages();
+}
+
+// They would undo changes of the gap, if a later write of the page tore.
+TEST_F(Leaping, AWholeNodeHasNoOlderEditsOfACopiedPage) {
+  const Lsn gap_from = node_.control->state().gap_from.value_or(Lsn());
+  {
+    const Task filler = supply_readers();
+    expect_the_primarys_pages();
+  }
+  must(fill());
+  node_.close();
+  node_.open_log();
+  std::vector<PageId> patched;
+  must(add_patched_pages(*node_.control, patched));
+  for (const PageRange& changed : must(primary_.cache->source().changed_since(gap_from))) {
+    for (const PageId page : patched)
+      EXPECT_TRUE(page < changed.first || page >= changed.first + changed.count) << number_of(page);
+  }
+}
+
+TEST(OldLog, IsReadAfterTheLogHasRestartedAndFilledNewSegments) {
+  TestStorage node;
+  node.lead();
+  std::mt19937_64 random(1);
+  while (node.log->end() < Lsn(8 * kMiB)) change_pages(*node.cache, random, kEveryPage, 100);
+  node.close();
+  node.open_log();
+  const Lsn end = node.log->end();
+  Bytes expected(end.offset(), '\0');
+  must(node.log->read_raw(Lsn(), expected));
+  const auto old = must(OldLog::open(*node.control, node.log->history(), Lsn(), end));
+  must(node.log->restart_at(end + kGiB, node.log->history()));
+  while (node.log->end() < end + kGiB + 8 * kMiB) node.log->append(RecordKind::kCommit, Bytes(50'000, 'x'));
+
+  Bytes found;
+  for (Bytes piece(kMiB, '\0'); found.size() < expected.size();) {
+    const std::size_t size = must(old->read(Lsn(found.size()), end, piece));
+    ASSERT_GT(size, 0U);
+    found.append(piece, 0, size);
+  }
+  EXPECT_TRUE(found == expected);
+}
+
+class LeapChoice : public testing::Test {
+ protected:
+  static constexpr Lsn kEnd{kGiB};
+  const History history_ = History().branch({1, 1}, Lsn());
+  RepairFacts facts_{.state = {.history = history_, .redo = kEnd, .ceiling = kEnd, .page_count = 1 << 28},
+                     .log_end = kEnd,
+                     .primary = {.history = history_,
+                                 .log_end = kEnd + 4 * kGiB,
+                                 .saved = kEnd + 4 * kGiB,
+                                 .needed_by_others = kEnd + 3 * kGiB,
+                                 .archived = kEnd + 3 * kGiB}};
+};
+
+TEST_F(LeapChoice, ItGoesAsFarAsEveryOtherMemberHasCome) {
+  EXPECT_EQ(leap_target(facts_, kEnd + (4 * kGiB - kMiB)), kEnd + (4 * kGiB - kMiB));
+  facts_.primary.needed_by_others = kEnd + kMiB;
+  EXPECT_EQ(leap_target(facts_, kEnd + kMiB), std::nullopt);
+}
+
+TEST_F(LeapChoice, ItDropsNoLogThatIsNeededAndDoesNotPassAnArchiveThatIsStuck) {
+  facts_.primary.archived = facts_.primary.needed_by_others = kEnd + kGiB;
+  EXPECT_EQ(leap_target(facts_, facts_.primary.saved), kEnd + kGiB);
+  facts_.primary.archived = facts_.primary.saved;
+  facts_.primary.needed_by_others = Lsn(kEnd.offset() - 1);
+  EXPECT_EQ(leap_target(facts_, facts_.primary.saved), std::nullopt);
+}
+
+TEST_F(LeapChoice, APrimaryThatWaitsForThisNodeGetsItsFlushFirst) {
+  facts_.primary.starved = true;
+  EXPECT_EQ(leap_target(facts_, facts_.primary.saved), std::nullopt);
+}
+
+TEST_F(LeapChoice, ThePagesMustFitTheDeadlineAndTheDisk) {
+  LeapFacts leap{.repair = facts_, .log_for_each_page = 2 * kKiB, .free_bytes = 100 * kGiB, .deadline = 5min};
+  EXPECT_TRUE(weigh_leap(leap, kEnd + 4 * kGiB));
+  EXPECT_TRUE(fails_with(weigh_leap(leap, kEnd + 40 * kGiB), ErrorCode::kTimeout));
+  leap.repair.state.page_count = 1 << 20;
+  EXPECT_TRUE(weigh_leap(leap, kEnd + 40 * kGiB));
+  leap.free_bytes = kGiB;
+  EXPECT_TRUE(fails_with(weigh_leap(leap, kEnd + 4 * kGiB), ErrorCode::kDiskFull));
+}
+
+}  // namespace
+}  // namespace tideline

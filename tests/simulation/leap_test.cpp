@@ -1,0 +1,360 @@
+// An old primary returns under load, leaps over the log that it missed, and serves while it fills the gap.
+#include "node/config/settings.h"
+#include "replication/page_service.h"
+#include "repo/archive/pulse.h"
+#include "simulation/play_script.h"
+#include "simulation/restores.h"
+
+namespace tideline::simulation {
+namespace {
+
+constexpr std::uint64_t kStockRows = 3000;   // More pages than the smallest cache holds.
+constexpr std::uint64_t kMovingRows = 2000;  // The others keep their patches through the leap.
+
+// A schedule of backups would expire a rollback's target.
+Shape shape_of(std::size_t nodes) {
+  return {.zones = std::vector<std::string>(nodes), .adjust = [](Config& config) {
+            config.backup_at.reset();
+            config.standby_log_limit = 0;
+          }};
+}
+
+// Beside the usual books, goods move between the rows of a larger table. Their sum stays zero, so a reader
+// notices any page that is too old or too new.
+class Leap {
+ public:
+  explicit Leap(Script& played) : script(played), old(played.node("n1")) {
+    script.sql(
+        fmt::format("CREATE TABLE stock (id int PRIMARY KEY, amount bigint, filler text);"
+                    "INSERT INTO stock SELECT id, 0, repeat('x', 700) FROM generate_series(0, {}) id",
+                    kStockRows - 1));
+    world().at_fault_point = [this, usual = world().at_fault_point](std::string_view point) -> Result<> {
+      if (point == "leap.by_size")
+        return Host::current() == &old ? fail(ErrorCode::kUnavailable, "small") : Result<>();
+      if (point == "gap.before_list") pass(list_delay_);
+      if (point == "gap.batch" && held) return fail(ErrorCode::kDiskFull, "held back");
+      if (point == "gap.before_sync" && held) return fail(ErrorCode::kUnavailable, "held back");
+      return usual(point);
+    };
+    old.on_report = [this](std::string_view event, std::string_view) {
+      leaps += event == "gap.opened" ? 1 : 0;
+    };
+    old.on_status = [](const NodeStatus& status) {
+      if (status.state == NodeState::kResyncing || status.state == NodeState::kUnusable)
+        broken("needless resync", "n1 is {}: {}", name_of(status.state), status.reason);
+      if (status.state == NodeState::kPrimary && status.pages.absent_bytes > 0)
+        broken("mixed state", "n1 leads with a gap");
+    };
+    start_task("stock reader", [this](const std::stop_token&) { read_stock(); }).detach();
+  }
+
+  void start_load() {
+    load_.emplace(script.shard);
+    load_->read_from(old);
+    start_moving();
+  }
+
+  void start_moving() {
+    mover_ = start_task("mover", [this](const std::stop_token& stop) {
+      while (sleep_for(dice().between(5ms, 100ms), stop)) (void)move(script.shard.primary(), kMovingRows, 10);
+    });
+  }
+
+  // It loses its power with writes that no other node has.
+  void lose_the_primary() {
+    (void)old.ask<void>(kRecoveryTime, [](Node& node) { return node.checkpoint(0s, {}); });
+    for (int i = 0; i < 5; ++i) must("moving", move(old, kStockRows, 100));
+    pass(dice().between(0s, 2s));
+    auto client = must("connecting", Client::connect(old.config, kRecoveryTime));
+    script.isolate(old, 1s);
+    (void)client.query("BEGIN; UPDATE stock SET amount = amount + 1, filler = repeat('y', 700)", 400ms);
+    Script::power_off(old);
+    script.await("another node leads", [&] { return &script.await_primary() != &old; });
+  }
+
+  void write_meanwhile() {
+    for (int i = 0; i < 10; ++i)
+      script.await("goods move", [&] { return move(script.shard.primary(), kMovingRows, 50).has_value(); });
+    script.sql(
+        "CREATE TABLE IF NOT EXISTS papers (body text);"
+        "INSERT INTO papers SELECT repeat(md5(random()::text), 220) FROM generate_series(1, 30)");
+    script.await_health();
+    script.await_archive();
+    pass(5s);  // The primary has seen that in the archive.
+  }
+
+  void return_with_a_gap() {
+    const std::uint64_t before = leaps;
+    script.start(old);
+    await_reads();
+    if (leaps == before || !old.has_gap()) broken("wrong outcome", "n1 serves without a gap");
+  }
+
+  void await_reads() {
+    script.await("n1 serves", [&] { return old.serves(); });
+    script.await("n1 answers", [&, before = reads_] { return reads_ > before + 1; });
+  }
+
+  // After a last loss of power, so that only what it has stored counts.
+  void check_the_end() {
+    held = false;
+    script.await("n1 is whole",
+                 [&] { return old.serves() && old.status->pages.absent_bytes == 0 && !old.has_gap(); });
+    pass(dice().between(0s, 1s));
+    old.cut_power(0s);
+    script.await_health();
+    mover_ = {};
+    if (load_) load_->stop_writing();
+    script.await("n1 answers", [&, before = reads_] { return reads_ > before + 1; });
+    if (load_) {
+      script.await("n1 has every transfer", [&, saved = script.shard.ledger.saved()] {
+        const Result<Reach> shown = load_->audit(old.config, "n1");
+        return shown && covers(*shown, saved);
+      });
+    }
+    script.watch.check_pages();
+  }
+
+  [[nodiscard]] Load& load() { return *load_; }
+
+  Script& script;
+  Host& old;
+  bool held = true;  // Only readers then fetch pages.
+  std::uint64_t leaps = 0;
+
+ private:
+  static Result<> move(const Host& host, std::uint64_t rows, int moves) {
+    std::string text = "BEGIN; LOCK stock IN EXCLUSIVE MODE;";  // Movers would deadlock.
+    for (int i = 0; i < moves; ++i) {
+      const std::uint64_t amount = 1 + dice().below(1000);
+      text += fmt::format(
+          "UPDATE stock SET amount = amount + {0} WHERE id = {1}; UPDATE stock SET amount = amount - {0} "
+          "WHERE id = {2};",
+          amount, dice().below(rows), dice().below(rows));
+    }
+    TRY(TRY(Client::connect(host.config, 1s)).query(text + "COMMIT", 5s));
+    return {};
+  }
+
+  // Most reads take a few rows, so that pages are left to the filler too.
+  void read_stock() {
+    for (;; pass(dice().between(5ms, 100ms))) {
+      auto client = old.up() ? Client::connect(old.config, 1s) : fail(ErrorCode::kUnavailable, "down");
+      if (!client) continue;
+      const bool all = reads_everything_ || !held || !old.has_gap();
+      const auto rows =
+          client->query(all ? "SELECT sum(amount), count(*) FROM stock"
+                            : fmt::format("SELECT amount FROM stock WHERE id = {}", dice().below(kStockRows)),
+                        10s);
+      if (!rows) require_excusable(rows.error(), old);
+      if (!rows) continue;
+      if (all ? rows->at(0) != std::vector<std::string>{"0", std::to_string(kStockRows)} : rows->size() != 1)
+        broken("mixed state", "n1 shows {} rows of stock, the first with {}", rows->size(),
+               rows->empty() ? "" : rows->at(0).at(0));
+      ++reads_;
+    }
+  }
+
+  const Duration list_delay_ = dice().one_in(2) ? 0s : dice().between(0s, 2s);
+  const bool reads_everything_ = dice().one_in(2);
+  std::optional<Load> load_;
+  Task mover_;
+  std::uint64_t reads_ = 0;
+};
+
+// `disturb` runs while n1 serves with a gap.
+void play_leap(std::size_t nodes, const std::function<void(Leap&)>& disturb) {
+  play_script(shape_of(nodes), [&](Script& script) {
+    Leap leap(script);
+    leap.start_load();
+    leap.lose_the_primary();
+    leap.write_meanwhile();
+    leap.return_with_a_gap();
+    disturb(leap);
+    leap.check_the_end();
+    end_run();
+  });
+}
+
+TEST(Leap, ANodeServesBeforeItIsWholeAndCanLeadAfterwards) {
+  play_leap(3, [](Leap& leap) {
+    Script& script = leap.script;
+    const auto switch_over = [&](const std::string& to) {
+      return script.command("switchover", script.await_primary(),
+                            [to](Node& node) { return node.switchover(to); });
+    };
+    if (switch_over("n1")) broken("mixed state", "n1 took over with a gap");
+    script.await_health();
+    if (must("a switchover", switch_over("")) == "n1") broken("mixed state", "n1 took over with a gap");
+    leap.await_reads();
+    leap.held = false;
+    script.await("n1 is whole", [&] { return leap.old.serves() && !leap.old.has_gap(); });
+    script.await_health();
+    must("a switchover", switch_over("n1"));
+    leap.load().await_writes("a switchover to n1");
+  });
+}
+
+TEST(Leap, ItLosesPowerAtAnyStep) {
+  play_leap(3, [](Leap& leap) {
+    for (int round = 0; round < 3; ++round) {
+      constexpr std::array kSteps{
+          "gap.before_list", "gap.batch",        "pages.before_versions", "checkpoint.recorded",
+          "gap.before_sync", "gap.before_whole", "leap.before_restart",   "log.restart.before_removal"};
+      const std::string_view step = dice().pick(kSteps);
+      Script::power_off(leap.old);
+      if (!step.starts_with("gap.") || dice().one_in(2)) leap.write_meanwhile();
+      const auto strikes = std::make_shared<int>(1);
+      world().at_fault_point = [&leap, step, strikes,
+                                usual = world().at_fault_point](std::string_view point) {
+        if (point == step && Host::current() == &leap.old && std::exchange(*strikes, 0) > 0)
+          leap.old.cut_power(100ms);
+        return usual(point);
+      };
+      leap.held = dice().one_in(3);
+      leap.script.start(leap.old);
+      eventually(3s, [&] { return *strikes == 0; });
+      *strikes = 0;
+      leap.await_reads();
+    }
+  });
+}
+
+TEST(Leap, AnotherLeadsAfterASecondFailover) {
+  for (const std::size_t nodes : {3, 5}) {
+    play_leap(nodes, [](Leap& leap) {
+      Host& second = leap.script.await_primary();
+      if (dice().one_in(2)) {
+        leap.held = false;
+        pass(dice().between(0ms, 250ms));
+      }
+      Script::power_off(second);
+      leap.load().await_writes("a second failover");
+      leap.await_reads();
+      leap.script.start(second);
+    });
+  }
+}
+
+TEST(Leap, ItNeverLeadsEvenAsTheLastNodeAndWaitsForTheOthers) {
+  play_leap(3, [](Leap& leap) {
+    Script& script = leap.script;
+    for (const char* name : {"n2", "n3"}) Script::power_off(script.node(name));
+    leap.held = false;
+    script.keep("n1 does not lead", [&] { return !leap.old.is(NodeState::kPrimary); }, 10s);
+    for (const char* name : {"n2", "n3"}) script.start(script.node(name));
+    leap.load().await_writes("the others' return");
+  });
+}
+
+TEST(Leap, ItGoesOnWithoutTheStandbysThatItCopiesFrom) {
+  play_leap(4, [](Leap& leap) {
+    leap.held = false;
+    pass(dice().between(0ms, 250ms));
+    for (Host* host : leap.script.shard.members()) {
+      if (host != &leap.old && host != &leap.script.shard.primary()) host->kill(5s);
+    }
+    leap.await_reads();
+    pass(5s);
+  });
+}
+
+TEST(Leap, ItWaitsWhileItsDiskIsFull) {
+  play_leap(3, [](Leap& leap) {
+    simulated::Disk& disk = leap.old.disk();
+    disk.capacity = disk.volume.used_bytes() + dice().below(3) * kMiB;
+    leap.held = false;
+    pass(5s);
+    leap.load().await_writes("a full disk");
+    disk.capacity = simulated::Disk().capacity;
+  });
+}
+
+TEST(Leap, NoBackupHoldsWhatItLacks) {
+  play_leap(3, [](Leap& leap) {
+    Restores restores(leap.script.shard, leap.load());
+    const auto nothing_leaves = [&] {
+      const auto pages = RemotePages::at(
+          must("its identity", peer_identity(leap.script.shard.settings, leap.script.shard.record().id)),
+          leap.old.config.peer_address);
+      return !pages->begin({}) && !pages->changed_since({}) && !pages->digest({PageId{0}, 1});
+    };
+    if (!nothing_leaves()) broken("mixed state", "n1 hands out pages before it is whole");
+    restores.back_up(leap.script.await_primary());
+    const Task release = start_task("release", [&](const std::stop_token& stop) {
+      if (sleep_for(1s, stop)) leap.held = false;
+    });
+    restores.back_up(leap.old, true);
+    leap.check_the_end();
+    restores.check();  // It stops the shard.
+    end_run();
+  });
+}
+
+TEST(Leap, ItFollowsARollbackToAnyPlaceWithoutAResync) {
+  for (const int place : {0, 1, 2}) {
+    SCOPED_TRACE(place);
+    play_script(shape_of(4), [place](Script& script) {
+      Leap leap(script);
+      RollbackRequest request{.running = {"n1", "n2", "n3", "n4"}};
+      const auto pass_place = [&](int passed) {
+        if (passed != place) return;
+        const Timeline timeline = script.shard.record().timeline;
+        const auto mark = [](Node& node) { return node.restore_point("good", {}); };
+        request.target = {
+            .lsn = must("a restore point", script.command("restore-point", script.await_primary(), mark)),
+            .timeline = {timeline.number, repo::id_prefix_of(timeline)}};
+      };
+      leap.start_moving();
+      pass_place(0);
+      leap.lose_the_primary();
+      leap.write_meanwhile();
+      pass_place(1);
+      leap.write_meanwhile();
+      leap.return_with_a_gap();
+      pass_place(2);
+      pass(1s);
+      Host& leader = script.node(script.shard.record().primary == "n3" ? "n4" : "n3");
+      must("the rollback",
+           script.command("rollback", leader, [request](Node& node) { return node.roll_back(request, {}); }));
+      script.await_health();
+      leap.await_reads();
+      leap.check_the_end();
+      end_run();
+    });
+  }
+}
+
+TEST(Leap, ItIsNotWholeBeforeTheLogThatItSkippedIsArchived) {
+  play_script(shape_of(3), [](Script& script) {
+    Leap leap(script);
+    leap.lose_the_primary();
+    leap.write_meanwhile();
+    script.set_repository_away(true);
+    script.sql("INSERT INTO papers VALUES ('not archived')");
+    pass(2s);
+    leap.held = false;
+    leap.return_with_a_gap();
+    script.keep("n1 is not whole", [&] { return leap.old.has_gap(); }, 10s);
+    script.set_repository_away(false);
+    leap.check_the_end();
+    end_run();
+  });
+}
+
+TEST(Leap, ItCatchesUpFirstIfNoOtherStandbyCouldLead) {
+  play_script(shape_of(3), [](Script& script) {
+    Leap leap(script);
+    leap.lose_the_primary();
+    leap.write_meanwhile();
+    const std::string other = script.shard.record().primary == "n2" ? "n3" : "n2";
+    Script::power_off(script.node(other));
+    script.start(leap.old);
+    leap.await_reads();
+    if (leap.leaps > 0) broken("wrong outcome", "n1 leapt, and left the primary as the only whole copy");
+    end_run();
+  });
+}
+
+}  // namespace
+}  // namespace tideline::simulation
