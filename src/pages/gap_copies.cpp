@@ -6,6 +6,14 @@
 #include "pages/vacant.h"
 
 namespace tideline {
+namespace {
+
+// Unmapping a buffer after each miss would interrupt every thread of the node.
+struct Arrivals {
+  AlignedBuffer buffer;
+};
+
+}  // namespace
 
 GapCopies::Supply::Supply(GapCopies& owner, PageSource& source) : owner_(owner) {
   const MutexLock lock(owner_.mutex_);
@@ -28,7 +36,7 @@ GapCopies::GapCopies(Gap& gap, const Control& control, PageFiles& files, FrameTa
       table_(table),
       loader_(loader),
       position_(position),
-      fetcher_({"changed while this node was away", "no other node has answered in time"},
+      fetcher_({"changed while this node was away", "the primary has not answered in time"},
                std::bind_front(&GapCopies::serve, this), std::move(interruption)) {
   gap_.fetch_with(std::bind_front(&Fetcher::fetch, &fetcher_));
 }
@@ -71,7 +79,9 @@ Result<> GapCopies::serve(const std::vector<PageId>& pages, const std::stop_toke
 }
 
 Result<> GapCopies::serve_from(PageSource& source, const std::vector<PageId>& pages) {
-  const AlignedBuffer buffer(pages.size() * kPageBytes, AlignedBuffer::Pages::kSmall);
+  AlignedBuffer& buffer = task_local<Arrivals>().buffer;
+  if (buffer.size() < pages.size() * kPageBytes)
+    buffer = AlignedBuffer(pages.size() * kPageBytes, AlignedBuffer::Pages::kSmall);
   TRY(read(source, pages, buffer.span()));
   for (std::size_t i = 0; i < pages.size(); ++i) {
     // Its reader may have given up.

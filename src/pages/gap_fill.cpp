@@ -100,7 +100,7 @@ class GapFill {
   Result<> copy(std::span<const PageId> pages, Pass pass, ByteSpan buffer) {
     TRY(fault_point("gap.batch"));
     TRY(leave_room_for_writes(pages));
-    set_disk_urgency(pass == Pass::kTrees ? Urgency::kCatchingUp : Urgency::kBulk);
+    set_disk_urgency(Urgency::kCatchingUp);
     TRY(parts_.gap_copies->read(source_, pages, buffer));
     for (std::size_t done = 0; done < pages.size();) {
       const auto some = pages.subspan(done, std::min(parts_.merger.batch_pages(), pages.size() - done));
@@ -166,11 +166,11 @@ class GapFill {
 
 }  // namespace
 
-Result<std::uint64_t> fill_gap(Control& control, PageCache& cache, PageSource& source,
+Result<std::uint64_t> fill_gap(Control& control, PageCache& cache, PageSource& primary,
                                const std::function<Lsn()>& archived, const std::stop_token& stop) {
   PageCache::Parts& parts = cache.parts();
   if (parts.base.gap() == nullptr) return 0;
-  TRY(GapFill(control, parts, source, stop).run(archived));
+  TRY(GapFill(control, parts, primary, stop).run(archived));
   return parts.gap_copies->bytes_copied();
 }
 

@@ -7,12 +7,11 @@
 
 namespace tideline {
 
-// Copies every page of the gap from `source`, stores them, and records that the node is whole. Meanwhile
-// readers get the pages that they miss from there too. The source must be the node's primary, or give only
-// what that has. It waits while the disk is full, and until the log that this node lacks is `archived`, since
-// a primary must be able to fill the archive. After an error, call it again. Gives the bytes that were copied
-// since the cache opened.
-[[nodiscard]] Result<std::uint64_t> fill_gap(Control& control, PageCache& cache, PageSource& source,
+// Copies every page of the gap from the node's primary, stores them, and records that the node is whole.
+// Meanwhile readers get the pages that they miss from there too. It waits while the disk is full, and until
+// the log that this node lacks is `archived`, since a primary must be able to fill the archive. After an
+// error, call it again. Gives the bytes that were copied since the cache opened.
+[[nodiscard]] Result<std::uint64_t> fill_gap(Control& control, PageCache& cache, PageSource& primary,
                                              const std::function<Lsn()>& archived,
                                              const std::stop_token& stop);
 

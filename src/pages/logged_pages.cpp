@@ -90,6 +90,6 @@ Result<> LoggedPages::list_needed(const Visit& visit, const std::stop_token& sto
   return files_.positions().list_logged(visit, stop);
 }
 
-bool LoggedPages::is_catching_up() const { return !position_.caught_up; }
+bool LoggedPages::is_catching_up() const { return !position_.caught_up || base_.gap() != nullptr; }
 
 }  // namespace tideline

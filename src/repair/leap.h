@@ -1,5 +1,5 @@
 // Leaping: a node that is far behind skips the log that it missed, and takes the pages that changed from
-// the other nodes while it serves. See README.md.
+// the primary while it serves. See README.md.
 #pragma once
 
 #include "repair/data_folder.h"

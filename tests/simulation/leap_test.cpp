@@ -247,7 +247,7 @@ TEST(Leap, ItNeverLeadsEvenAsTheLastNodeAndWaitsForTheOthers) {
   });
 }
 
-TEST(Leap, ItGoesOnWithoutTheStandbysThatItCopiesFrom) {
+TEST(Leap, ItGoesOnAsTheOnlyStandby) {
   play_leap(4, [](Leap& leap) {
     leap.held = false;
     pass(dice().between(0ms, 250ms));

@@ -2,25 +2,15 @@
 
 #include "base/logging.h"
 #include "log/tightest_disk.h"
+#include "node/config/settings.h"
 #include "node/duties/page_vetting.h"
-#include "node/roles/page_sources.h"
 #include "pages/gap_fill.h"
 #include "repair/leap.h"
+#include "replication/page_service.h"
 #include "runtime/backoff.h"
 
 namespace tideline {
 namespace {
-
-std::vector<Member> whole_standbys(const FollowingNode& node, const LeaderLink& link,
-                                   const std::stop_token& stop) {
-  const ShardRecord record = *node.links.records.known();
-  const Canvass answers =
-      node.links.peers->canvass(record.members, {.patience = node.config.failover_timeout / 10}, stop);
-  std::vector<Member> standbys = standbys_to_copy_from(record, answers.reports, link.primary());
-  std::erase_if(standbys,
-                [&](const Member& member) { return report_of(answers.reports, member.name)->lacks_pages; });
-  return standbys;
-}
 
 Lsn held_by_other_members(const FollowingNode& node, const NodeReport& leader) {
   Lsn held = Lsn::max();
@@ -38,12 +28,15 @@ Lsn held_by_other_members(const FollowingNode& node, const NodeReport& leader) {
 // A node with a gap cannot lead, so the shard must survive the loss of its primary without it.
 Result<> require_successor(const FollowingNode& node, const LeaderLink& link) {
   const ShardRecord record = *node.links.records.known();
-  const auto may_lead = [&](const Member& member) {
-    return !record.is_barred(member.name) && !record.is_newcomer(member.name);
+  const Canvass answers = node.links.peers->canvass(
+      record.members, {.patience = node.config.failover_timeout / 10}, node.turn.stop);
+  const auto could_lead = [&](const NodeReport& other) {
+    return other.serving && other.sound && other.hears_primary && !other.lacks_pages &&
+           other.history == link.primary().history &&
+           std::ranges::count(link.last_report().behind, other.name) == 0 && !record.is_barred(other.name) &&
+           !record.is_newcomer(other.name);
   };
-  if (!link.last_report().lacks_pages &&
-      std::ranges::any_of(whole_standbys(node, link, node.turn.stop), may_lead))
-    return {};
+  if (!link.last_report().lacks_pages && std::ranges::any_of(answers.reports, could_lead)) return {};
   return fail(ErrorCode::kUnavailable, "no other standby that could lead is whole and current");
 }
 
@@ -72,7 +65,7 @@ Result<> leap_if_far_behind(const FollowingNode& node, const LeaderLink& link, c
   }
   TRY(leap(node.storage, *target));
   report_info("gap.opened",
-              "it skips {} MiB of log, to {}, and takes the pages that changed from the other nodes",
+              "it skips {} MiB of log, to {}, and takes the pages that changed from the primary",
               target->bytes_since(facts.state.redo) / kMiB, *target);
   return {};
 }
@@ -89,11 +82,10 @@ Task start_filling_gap(const FollowingNode& node, const LeaderLink& link,
                                       : std::max(node.storage.archived(), node.storage.in_second());
     };
     std::string told;
+    const auto primary = RemotePages::at(node.links.peers->self(), peer_route(node.config, link.leader()));
+    const OnStop interrupt(stop, [&] { primary->interrupt(); });
     for (Backoff pause(10ms, 500ms); !stop.stop_requested(); sleep_for(pause.next(), stop)) {
-      PageSources sources(node.config, node.links.peers->self(), whole_standbys(node, link, stop),
-                          link.leader(), link.primary(), stop);
-      const Result<std::uint64_t> copied =
-          fill_gap(node.storage.control(), cache, sources.sources().pages, archived, stop);
+      const Result<std::uint64_t> copied = fill_gap(node.storage.control(), cache, *primary, archived, stop);
       if (copied) {
         report_info("gap.closed", "this node is whole again, after copying {} MiB of pages", *copied / kMiB);
         return node.service.note_whole(*copied);
