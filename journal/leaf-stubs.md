@@ -86,7 +86,7 @@ The prototype loaded 60% slower. Now a leaf that gets seven rows of a batch is r
 ## Checks
 
 `leaf_stubs = "checked"` frees a leaf's frame before each insertion, and compares the stub with the leaf before each use. That costs a read for each insertion, so it is only for tests and doubts.
-Half of the simulator's seeds and a third of the torture run's use it. 400 seeds and 150 s of torture found no difference. An hour of torture was not run.
+Half of the simulator's seeds and a third of the torture run's use it. About 500 runs of the simulator and 280 s of torture found no difference. An hour of torture was not run.
 
 A test failed for each of these, when it was taken out: the check of the position, the checksum, the pending edit, a standby's following, the body check, and making stubs after a start.
 
@@ -94,4 +94,5 @@ A test failed for each of these, when it was taken out: the check of the positio
 
 - Stubs take 9% of the primary's processor, most of it in cache misses. Reading ahead could warm a page's pending edits, and hand over the parent that it found.
 - An election does not prefer a node that has stubs.
-- Leaves of 0.6.0 are rewritten within a quarter of the log. At 2 TB and peak that takes most of a day, by arithmetic. It was tested only in the small.
+- Leaves of 0.6.0 are rewritten within a quarter of the log. On rows that it had loaded, 2.56 of a payment's 3 insertions went through stubs within seconds, for 4% more log.
+  Leaves that it split at random keys all need rewriting, which at 2 TB and peak takes most of a day, by arithmetic. Only a small test has such leaves.

@@ -17,8 +17,9 @@ StubMaker::StubMaker(PageCache::Parts& parts)
     threads_.push_back(start_task("stub-maker", [this](const std::stop_token& stop) { run(stop); }));
 }
 
-// While frames are unused, or the node is behind, the disk has better things to read.
+// While frames are unused, or the node is behind or not whole, the disk has better things to read.
 void StubMaker::note_lack(PageId page) {
+  if (parts_.base.absent() != nullptr || parts_.base.gap() != nullptr) return;
   if (group_of(page) >= groups_ || !parts_.position.caught_up || parts_.table.has_room() ||
       lacks_.fetch_add(1, std::memory_order_relaxed) % kLacksForAGroup != 0)
     return;
@@ -47,7 +48,6 @@ void StubMaker::run(const std::stop_token& stop) {
 // The edits are copied before the page is read, since they are forgotten after it is written. A page that
 // changes meanwhile fails a check, or gets a stub that is out of date.
 Result<> StubMaker::read_group(std::uint64_t group, ByteSpan buffer) {
-  if (parts_.base.absent() != nullptr) return {};
   TRY(parts_.pending.await_inherited());
   const PageId first{group * kGroupPages};
   std::array<PageVersion, kGroupPages> versions;
