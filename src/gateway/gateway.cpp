@@ -28,7 +28,10 @@ class RunningGateway final : public Gateway {
             options_.max_connections,
             affordable_connections() - std::min(affordable_connections() / 2, 2 * kSpareConnections))),
         nodes_(options_, budget_,
-               {.on_new_primary = [this](std::uint64_t timeline, Lsn log_end) { follow(timeline, log_end); },
+               {.on_new_primary =
+                    [this](std::uint64_t timeline) {
+                      for (const auto& passage : passages()) passage->leave_if_before(timeline);
+                    },
                 .on_silence =
                     [this](const Address& node) {
                       for (const auto& passage : passages()) passage->leave_if_reading_from(node);
@@ -117,14 +120,6 @@ class RunningGateway final : public Gateway {
     return all;
   }
 
-  void follow(std::uint64_t timeline, Lsn log_end) {
-    for (const auto& passage : passages()) passage->leave_if_before(timeline);
-    // After a rollback or an accepted loss, standbys would be awaited at positions that are gone.
-    for (Lsn seen = seen_.load();
-         log_end != Lsn() && seen > log_end && !seen_.compare_exchange_weak(seen, log_end);) {
-    }
-  }
-
   std::unexpected<sql::Diagnostic> too_many_clients() {
     ++counters_.refused;
     return pgwire::fatal(
@@ -185,7 +180,7 @@ class RunningGateway final : public Gateway {
   }
 
   sql::Outcome<> converse(Visit& visit, bool for_reads) {
-    const Commons commons{options_, budget_, nodes_, tasks_, counters_, seen_};
+    const Commons commons{options_, budget_, nodes_, tasks_, counters_};
     pgwire::Link& client = *visit.client;
     const Instant patience = now() + options_.patience;
     // Who shakes hands with the client depends on the primary's release.
@@ -231,7 +226,6 @@ class RunningGateway final : public Gateway {
   const std::size_t most_sessions_;
   pgwire::HandshakeQueue handshakes_;
   Counters counters_;
-  std::atomic<Lsn> seen_;
   std::atomic<bool> is_draining_ = false;
   TaskGroup tasks_;
 

@@ -106,7 +106,13 @@ void Nodes::note(Node& node, Result<pgwire::Word> word) {
   follow_members();
   Lsn log_end;
   const std::optional<Target> primary = choose_primary(log_end);
-  if (primary && std::ranges::count(primaries_, *primary) == 0) primaries_.push_back(*primary);
+  if (primary && std::ranges::count(primaries_, *primary) == 0) {
+    // After a rollback, standbys would be awaited at positions that are gone. No session uses it yet, so its
+    // log has every write that was answered and still counts.
+    if (log_end != Lsn() && std::ranges::count(primaries_, primary->timeline, &Target::timeline) == 0)
+      seen_ = std::min(seen_.load(), log_end);
+    primaries_.push_back(*primary);
+  }
   const Target* kept = primary ? &*std::ranges::find(primaries_, *primary) : nullptr;
   const bool is_new = primary_.exchange(kept) != kept && primary;
   changed_.notify_all();
@@ -118,7 +124,7 @@ void Nodes::note(Node& node, Result<pgwire::Word> word) {
   if (fell_silent) events_.on_silence(node.address);
   if (!is_new) return;
   report_info("gateway.primary", "{} leads timeline {}", primary->address.to_string(), primary->timeline);
-  events_.on_new_primary(primary->timeline, log_end);
+  events_.on_new_primary(primary->timeline);
 }
 
 const Target* Nodes::await_news(Instant deadline, const std::stop_token& stop,

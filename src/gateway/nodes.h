@@ -24,7 +24,7 @@ class Nodes {
  public:
   // Neither is called under a lock of this class.
   struct Events {
-    std::function<void(std::uint64_t timeline, Lsn log_end)> on_new_primary;
+    std::function<void(std::uint64_t timeline)> on_new_primary;
     std::function<void(const Address& node)> on_silence;
   };
 
@@ -38,6 +38,8 @@ class Nodes {
   // A pause after a vain attempt, which news of another primary ends.
   void await_other_than(const Target& tried, Instant deadline, const std::stop_token& stop);
 
+  // No reply so far depends on later log.
+  [[nodiscard]] std::atomic<Lsn>& seen() { return seen_; }
   [[nodiscard]] std::optional<Target> primary() const;
   [[nodiscard]] std::size_t heard() const;
   // Why there is no primary.
@@ -74,6 +76,7 @@ class Nodes {
   std::list<Target> primaries_ GUARDED_BY(mutex_);  // All that there have been.
   std::atomic<const Target*> primary_ = nullptr;
   std::atomic<std::uint32_t> news_ = 0;  // Rises after each change of that.
+  std::atomic<Lsn> seen_;
   std::size_t turn_ GUARDED_BY(mutex_) = 0;
   bool is_closing_ GUARDED_BY(mutex_) = false;
   std::list<Node> nodes_ GUARDED_BY(mutex_);

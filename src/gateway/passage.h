@@ -51,7 +51,6 @@ struct Commons {
   Nodes& nodes;
   TaskGroup& tasks;
   Counters& counters;
-  std::atomic<Lsn>& seen;  // No reply so far depends on later log.
 };
 
 // These are for any thread.

@@ -243,7 +243,7 @@ Result<> Pipe::take(const Frame& frame) {
   if (is_numbered && (head.number != received_ + 1 || head.place.answered > requests_.end()))
     return fail(malformed_message());
   TRY(change_state(frame.changes));
-  if (commons_.options.read_listen) raise_to(commons_.seen, head.seen);
+  if (commons_.options.read_listen) raise_to(commons_.nodes.seen(), head.seen);
   if (is_numbered) {
     received_ = head.number;
     requests_.forget_before(head.place.answered);
@@ -291,7 +291,7 @@ void Pipe::pump(MutexLock& lock, std::uint64_t most_frames) NOT_ANALYSED {
     const pgwire::RequestHead head{.bytes = static_cast<std::uint32_t>(bytes.size()),
                                    .is_last = has_hung_up_ && sent_ == requests_.end() ? 1U : 0U,
                                    .acknowledged = received_,
-                                   .awaited = is_for_reads() ? commons_.seen.load() : Lsn()};
+                                   .awaited = is_for_reads() ? commons_.nodes.seen().load() : Lsn()};
     outgoing_.assign(bytes_of(head)).append(bytes);
     owes_frame_ = false;
     if (!keeps_requests_) {

@@ -66,7 +66,7 @@ Outcome<Redeemed> redeem(Link& link, sql::Engine& engine, const Hello& hello,
   Bytes state(hello.state_bytes, '\0');
   if (const Result<> read = link.stream().read_exactly(state, holder.deadline); !read)
     return not_now(read.error().message);
-  auto resumption = Resumption::of(hello, state, (*ticket)->receipt);
+  auto resumption = Resumption::of(hello, state, **ticket);
   if (!resumption) return std::unexpected(cannot_resume(resumption.error().message));
   link.gateway()->go_on_from(resumption->place.answered, hello.received);
   return Redeemed{*std::move(ticket), *std::move(resumption)};

@@ -11,7 +11,7 @@ std::size_t size_of_frame(const FrameHead& head) { return sizeof head + head.cha
 
 }  // namespace
 
-Result<Resumption> Resumption::of(const Hello& hello, ByteView state, ByteView receipt) {
+Result<Resumption> Resumption::of(const Hello& hello, ByteView state, const sql::Ticket& ticket) {
   Resumption found{.received = hello.received,
                    .last_number = hello.received,
                    .place = hello.place,
@@ -20,8 +20,9 @@ Result<Resumption> Resumption::of(const Hello& hello, ByteView state, ByteView r
     value.empty() ? void(found.state.erase(Bytes(key))) : void(found.state[Bytes(key)] = value);
   };
   bool is_sound = sql::for_each_change(state, apply);
-  for (Decoder in(receipt); is_sound && !in.rest().empty();) {
-    const auto head = in.get<FrameHead>();
+  for (Decoder in(ticket.receipt); is_sound && !in.rest().empty();) {
+    auto head = in.get<FrameHead>();
+    head.seen = ticket.position;  // A receipt is made before its commit has a position.
     const ByteView changes = in.get_raw(head.change_bytes);
     const ByteView body = in.get_raw(head.body_bytes);
     if (in.ok() && head.number <= hello.received) continue;

@@ -9,7 +9,7 @@ namespace tideline::pgwire {
 // What a node needs to take a session up again.
 struct Resumption {
   // Puts the frames of the receipt that the gateway lacks on top of what it has said.
-  [[nodiscard]] static Result<Resumption> of(const Hello& hello, ByteView state, ByteView receipt);
+  [[nodiscard]] static Result<Resumption> of(const Hello& hello, ByteView state, const sql::Ticket& ticket);
 
   sql::SessionState state;
   Bytes missing;  // Whole frames.

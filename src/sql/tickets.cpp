@@ -84,6 +84,7 @@ Result<std::unique_ptr<Ticket>> Tickets::redeem(ByteView secret, const Holder& h
     return fail(ErrorCode::kNotFound, "the session's role has been dropped");
   }
   ticket->receipt = std::move(held.receipt);
+  ticket->position = held.position;
   ticket->user = role->name;
   ticket->is_superuser = role->superuser;
   return ticket;

@@ -33,6 +33,7 @@ class Ticket {
   const std::uint32_t page;
   Bytes secret;   // Of one that was issued.
   Bytes receipt;  // Of one that was redeemed: what its last commit stored.
+  Lsn position;   // Likewise: that commit is before it.
   std::string user;
   bool is_superuser = false;
 

@@ -387,6 +387,40 @@ def test_tls_binds_the_login_and_the_certificate_opens_nothing_else(machines, sp
     assert [is_answered(node + 3, each, *health) for each in (home / "secrets", operator)] == [False, True]
 
 
+def give_certificates(kit):
+    """Makes a gateway's folder, and gives the settings with which a local shard trusts it."""
+    node = f"n1=127.0.0.1:{free_ports(5)}"
+    tideline("init", "--out", kit, "--shard", "unused", "--repo", kit.with_name("unused"), "--node", node)
+    tideline(
+        "certificates",
+        "gateway",
+        "app",
+        "--listen",
+        f"127.0.0.1:{free_ports(3)}",
+        "--config",
+        kit / "shard.toml",
+    )
+    files = {"ca": "ca.crt", "cert": "tls.crt", "key": "tls.key"}
+    return [f"tls_{key}_file={kit}/nodes/n1/secrets/{name}" for key, name in files.items()]
+
+
+def test_a_relay_to_the_last_release_keeps_tls_and_channel_binding(new_shard, folder, spawn):
+    settings = give_certificates(folder / "kit")
+    with running_release("0.6.0"):
+        shard = new_shard().up(standbys=1, settings=[STEADY, *settings])
+    (standby,) = shard.standbys()
+    shard.run("cluster", "stop", standby)
+    shard.run("cluster", "start", standby)
+    shard.run("status", "--wait", "90s")
+    port, known = free_ports(1), conninfo_to_dict(shard.conninfo(standby))
+    flags = harness.set_flags([f"listen=127.0.0.1:{port}", f"nodes=127.0.0.1:{known['port']}"])
+    spawn("gateway", harness.PROGRAM, "gateway", "--dir", folder / "kit/gateways/app", *flags)
+    await_port(port)
+    for options in ({"channel_binding": "require"}, {"sslmode": "disable"}):
+        conninfo = make_conninfo(shard.conninfo(standby), port=port, **options)
+        assert sql(conninfo, "SELECT pg_is_in_recovery()") == [(False,)]
+
+
 def test_a_primary_of_the_last_release_is_only_relayed_to(new_shard):
     with running_release("0.6.0"):
         shard = new_shard().up(settings=[STEADY])

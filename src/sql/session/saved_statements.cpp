@@ -22,7 +22,8 @@ std::vector<Oid> oids_of(const ParameterTypes& parameters) {
 // Those of FETCH and EXECUTE are found anew at each Bind.
 Bytes columns_of(const Prepared& prepared) {
   Bytes all;
-  if (!prepared.columns || NODE_IS(*prepared.node, FETCH_STMT) || NODE_IS(*prepared.node, EXECUTE_STMT))
+  const Node* node = prepared.node;
+  if (node == nullptr || !prepared.columns || NODE_IS(*node, FETCH_STMT) || NODE_IS(*node, EXECUTE_STMT))
     return all;
   for (const OutputColumn& column : *prepared.columns)
     Encoder(all).put_sized(column.name).put(column.type.id).put(column.type.modifier);

@@ -1,0 +1,73 @@
+# A gateway whose sessions outlast the primary
+
+## The problem
+
+The shard elects in about 60 ms, but applications did not get that. Each change of primary broke every connection, a crash left most payers in doubt, and a frozen primary
+hung default drivers for over 30 s. A proxy that only reconnects cannot help, since it does not know whether a `COMMIT` was saved, and an unchanged driver needs that request's own answer.
+
+## The choice
+
+| Option | Why not |
+|---|---|
+| Nodes forward to the primary | A node that fails takes its clients' connections along |
+| A proxy that replays what was open | It must not replay a commit, so doubt stays |
+| Store only the outcome with the commit | The proxy would have to make up the answer, and so know SQL |
+| Receipts as rows of a table | Versions, clean-up, rights and change streams would all have to pass over them |
+| **A commit stores the replies that the gateway has not acknowledged, in a page of its session** | Chosen. A record holds only the bytes that differ from the last receipt |
+
+Smaller choices:
+
+- The link opens with a code of its own, and not with a `_pq_` parameter. The node must know before the handshake that it is to ask for a certificate.
+- A gateway's certificate is only for servers, because etcd lets in any client certificate of the shard's authority.
+- A session that moves sends nothing more, not even what is buffered. So a drain takes the same path as a crash, and there is one path to test.
+- Prepared statements are prepared again at their first use. All at once they would take locks, and one whose table is gone would fail the move.
+- For 0.6.0, TLS goes through untouched. Ending it at the gateway fails: libpq then says that it saw no offer of channel binding, and the node refuses that.
+
+## Each part is needed
+
+Each part was left out in turn, and the scenarios of `tests/simulation/gateway_test.cpp` were played with four seeds each.
+
+| Left out | What happened |
+|---|---|
+| The receipt | Payments were made twice in 8 runs, and refused but made in 4 |
+| The earlier frames in a receipt | 3 runs left a payer in doubt |
+| The wait for an acknowledgement, when they do not fit | 3 runs left a payer in doubt |
+| Ending the earlier session | Payments were made twice in 4 runs |
+| The loss and the rollback in a ticket's key | The payment that a rollback had undone was made again, in all 4 |
+| The wait until a resumption is saved | Nothing at first. `AReceiptIsNotShownBeforeItIsSaved` was written for it, and then lost a write in all 4 |
+
+## What it costs
+
+`bench/gateway.py`, with three nodes in memory, TLS on every link, and 64 clients that send eight payments in a round trip. The machine's 32 cores had a load of 50 to 70 from other work, so rates say little.
+
+| Three runs each, in turn | Direct | Through the gateway |
+|---|---|---|
+| The gateway's processor time for a payment | | 15.6, 15.1, 15.5 µs |
+| The primary's | 48.6, 46.4, 44.8 µs | 51.7, 47.7, 50.0 µs |
+| Log for a payment | 1,002, 945, 971 bytes | 953, 976, 959 bytes |
+| Payments a second | 48,000, 54,000, 69,000 | 44,000, 64,000, 67,000 |
+| A round trip, median | Up to 33 µs | 50 to 63 µs |
+
+## The pause
+
+With pools of eight and default settings, on that machine, once each: psycopg, JDBC with HikariCP, pgx and node-postgres lost no connection and had no commit in doubt. The slowest payer waited
+0.23 to 0.29 s in a switchover, 0.15 to 0.19 s in a crash, and 1.08 to 1.18 s in a freeze. One payment got `40001`.
+
+With 2,000 TLS sessions and 10,000 payments a second, no connection was lost and there was no error, but the pause was 3 to 4.5 s. It has not been measured on a quiet machine. These steps each moved the bottleneck:
+
+| Step | All 2,000 had resumed after |
+|---|---|
+| A pass, which is a pre-shared key, in place of two certificates and a turn in the queue of handshakes | Over 5.5 s. The guess that handshakes were the limit was wrong, or early |
+| Sessions learn of the new primary without a mutex | They all left their wait in 0.1 s, and not 1.2 s. The end was no sooner |
+| A handshake starts without the lock of its TLS context | 3.1 s, from 7 s or more |
+
+Two of these had one cause. Those who sleep on a `Mutex` are woken one at a time, and on a busy machine each needs milliseconds to get a processor. So 2,000 sleepers take seconds, however short the hold.
+
+What is left is the new primary's one thread that accepts connections and maps a stack for each, which took over 1 ms for each there. If that shows on a quiet machine too,
+the gateway should keep spare links open to the synchronous standbys.
+
+## What went wrong
+
+- The head of the list of receipt pages first lay at byte 1024 of the meta page, where clean-up keeps its untidy trees. A test of reuse after a restart found it.
+- A session that cannot move voided its ticket when it was closed. If that link broke too, its commit was in doubt after all. Cutting a second time found it.
+- At first any two breaks at one request gave `40001`, in case it crashes the primary. That hit a plain `BEGIN`, after which psycopg 3.1 cannot roll back. Now it takes two new timelines, or ten breaks.
