@@ -24,7 +24,7 @@ A sequence that only feeds `bigint` columns leaps by 2^40, which is ten months a
 
 We had ruled the last out, because the reader of 0.4.0's log depends on the page's layout. That was a wrong guess: a second entry leaves the first in its place, and 0.6.0 passes over it.
 The limits name the archived number and not the leap's end, which would take a look at every table for each range.
-A leap moves that number along, so a loss leaps once more for each earlier loss that it may give up, which [the list of breaks](list-of-breaks.md) counts. Any other move, such as past a rollback's numbers, counts as a `setval`.
+A leap moves that number along, so a loss leaps once more for each earlier loss that it may give up, which [the list of breaks](list-of-breaks.md) counts. Where that list has overflowed, each timeline counts. Any other move, such as past a rollback's numbers, counts as a `setval`.
 
 **Under load** the archive never has the newest range. So a sequence also remembers one earlier record, and moves on when that is archived. It never waits while the archive lags by less than half a leap. A draw costs one more comparison.
 

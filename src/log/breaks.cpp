@@ -16,6 +16,11 @@ bool may_be(Timeline noted, Timeline other) {
   return noted.number == other.number && (noted.id == 0 || noted.id == other.id);
 }
 
+std::vector<Break>::const_iterator next_to_go(const std::vector<Break>& entries) {
+  return std::ranges::find_if(
+      entries, [&](const Break& each) { return std::ranges::count(entries, each.kind, &Break::kind) > 1; });
+}
+
 }  // namespace
 
 bool Break::began(Timeline other) const { return timeline.number != 0 && may_be(timeline, other); }
@@ -34,9 +39,7 @@ bool Break::is_missed_by(const History& history) const {
 void Breaks::add(const Break& next) {
   entries_.push_back(next);
   if (entries_.size() <= kMostEntries) return;
-  entries_.erase(std::ranges::find_if(entries_, [&](const Break& each) {
-    return std::ranges::count(entries_, each.kind, &Break::kind) > 1;
-  }));
+  entries_.erase(next_to_go(entries_));
 }
 
 void Breaks::note_fork(Timeline recorded_before, Lsn fork) {
@@ -61,9 +64,15 @@ Break Breaks::last_rollback() const { return newest_of({kRollback, kRestore, kUn
 Break Breaks::last_restore() const { return newest_of({kRestore, kUndoneRollback}); }
 
 std::uint64_t Breaks::count_losses(std::uint64_t after, std::uint64_t until) const {
-  return static_cast<std::uint64_t>(std::ranges::count_if(entries_, [&](const Break& each) {
-    return is_one_of(each, kLosses) && after < each.timeline.number && each.timeline.number <= until;
-  }));
+  // Any timeline before the oldest entry that a full list could drop may have begun with a loss.
+  const std::uint64_t listed_from =
+      entries_.size() < kMostEntries ? 0 : next_to_go(entries_)->timeline.number;
+  const std::uint64_t unknown_until =
+      std::max(after, std::min(until, std::max<std::uint64_t>(listed_from, 1) - 1));
+  const auto listed = std::ranges::count_if(entries_, [&](const Break& each) {
+    return is_one_of(each, kLosses) && unknown_until < each.timeline.number && each.timeline.number <= until;
+  });
+  return unknown_until - after + static_cast<std::uint64_t>(listed);
 }
 
 bool Breaks::left_unread(Timeline shared, Timeline last) const {

@@ -57,5 +57,15 @@ TEST(Breaks, ALossGetsItsForkFromTheNextRecordedTimeline) {
   EXPECT_EQ(breaks.count_losses(2, 4), 1);
 }
 
+TEST(Breaks, CountTheLossesThatAFullListMayHaveDropped) {
+  Breaks breaks;
+  breaks.add({.kind = Break::Kind::kRollback, .timeline = {2, 1}});
+  for (std::uint64_t number = 3; number <= 100; ++number) breaks.add({.timeline = {number, 1}});
+  EXPECT_EQ(breaks.count_losses(10, 100), 90);
+  EXPECT_EQ(breaks.count_losses(10, 20), 10);
+  EXPECT_EQ(breaks.count_losses(95, 100), 5);
+  EXPECT_GE(breaks.count_losses(0, 100), 99);
+}
+
 }  // namespace
 }  // namespace tideline
