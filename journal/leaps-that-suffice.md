@@ -51,3 +51,6 @@ If archived log is lost too, or there is no repository, take two runs. In one, n
 No wait helps, since the loss takes every witness that could be waited for. All that survives is equal in both runs, so the second gives that number again. Only etcd could be a further witness, and the same two runs apply once it is lost too.
 
 A sequence whose creation is lost gives nothing twice, since it no longer exists. Its namesake starts afresh, as it does after any `DROP SEQUENCE`.
+
+The same holds for a loss whose own leap is lost, together with every record of that loss: the next leaps as the first did. Here a wait would help, of the first number after each loss for the archive.
+We did that by accident, and took it out: an operator who has given up the repository too could then take no payment until there was a new one.

@@ -25,6 +25,10 @@ void ArchivedNumbers::note_leap(const std::function<std::optional<std::int64_t>(
                                 Lsn archived) {
   catch_up(archived);
   least_ = end_from(least_).value_or(least_);
+  // Or the news that an earlier record is archived would take the leap back.
+  for (std::optional<Logged>* record : {&awaited_, &newest_}) {
+    if (*record) (*record)->last = end_from((*record)->last).value_or((*record)->last);
+  }
 }
 
 void ArchivedNumbers::catch_up(Lsn archived) {

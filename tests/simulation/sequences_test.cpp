@@ -166,6 +166,19 @@ TEST(Sequences, GoAsFarAsTheirLeapWithoutTheArchiveAndOnOnceItIsBack) {
   });
 }
 
+TEST(Sequences, GoOnAfterTheirLeapWithoutTheArchive) {
+  play_script({}, [](Script& script) {
+    script.sql("CREATE SEQUENCE s; SELECT setval('s', 5000000000)");
+    script.await_archive();
+    pass(1min);  // Nodes store how far the archive reaches only now and then.
+    leave_n3_and_the_archive_behind(script);
+    const std::int64_t given = number_in(script.sql("SELECT nextval('s')"));
+    script.faults.set_trap("promotion.before_bootstrap", [&](Host&) { script.set_repository_away(true); });
+    go_on_with_n3_and_a_new_n2(script);
+    require_next_past(script, given);
+  });
+}
+
 TEST(Sequences, DoNotLeapForARollbackThat040Recorded) {
   play_script({}, [](Script& script) {
     script.sql("CREATE SEQUENCE s");

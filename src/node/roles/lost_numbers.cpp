@@ -114,12 +114,14 @@ Result<> leave_lost_numbers_behind(Storage& storage, txn::Database& database, co
   // 0.4.0 recorded a rollback as a loss and a restore, and no release since has leapt for that.
   const bool is_old_rollback = last.timeline.id == 0 && last.timeline.number == claim.last_restore();
   const std::uint64_t loss = last.kind == Break::Kind::kLoss && !is_old_rollback ? last.timeline.number : 0;
-  // `recover-etcd` records the timeline of the best log that is left, so any before the loss may have served.
-  std::uint64_t last_served = claim.timeline.number;
+  // `recover-etcd` records the timeline of the best log that is left. Any between that and the loss may have
+  // begun with another loss, of which its list knows nothing.
+  const std::uint64_t recorded = claim.timeline.number;
   const Incarnation led = claim.seat(claim.primary).incarnation;
-  if ((led == Incarnation::kNone || led == kAbsent) && loss > last_served) last_served = loss - 1;
-  TRY(sql::leap_past_lost_numbers(database, loss, loss > claim.timeline.number,
-                                  count_lost_leaps(log.history(), claim.breaks, last_served)));
+  const bool is_recovered = (led == Incarnation::kNone || led == kAbsent) && loss > recorded;
+  TRY(sql::leap_past_lost_numbers(
+      database, loss, loss > recorded,
+      count_lost_leaps(log.history(), claim.breaks, recorded) + (is_recovered ? loss - 1 - recorded : 0)));
 
   const Path path = storage.control().data_dir() / data_folder::kLostNumbers;
   const Result<Bytes> kept = read_kept(path);
