@@ -138,11 +138,14 @@ def test_a_rollback_is_reconciled_even_if_that_is_interrupted(bank):
 def test_shards_that_are_restored_to_different_moments_are_reconciled(bank, new_shard):
     for shard in bank.shards.values():
         shard.run("backup", "create")
-    targets = {}
+    targets, late = {}, uuid.uuid4()
     with repeating(bank.pay):
         for name, shard in bank.shards.items():
             bank.await_payments()
             [(targets[name],)] = shard.sql("SELECT clock_timestamp()::text")
+            if name == "a":  # So at least one credit lacks its debit.
+                shard.sql("SELECT send(%s, 1, 'c', 2, 5)", [late])
+                eventually("it is credited", lambda: late in {row[0] for row in bank.rows("received")})
         bank.await_payments()
     bank.settle()
     restored = {}
@@ -153,7 +156,7 @@ def test_shards_that_are_restored_to_different_moments_are_reconciled(bank, new_
         restored[name] = new_shard(f"new-{name}").up(*source, standbys=0, settings=[STEADY])
     bank.use(restored)
     known = {row[0] for table in ("outbox", "received") for row in bank.rows(table)}
-    assert any(line.startswith("a has lost") for line in bank.reconcile())
+    assert any(line.startswith(f"a has lost ({late},") for line in bank.reconcile())
     assert bank.settle()[0] == known
 
 
