@@ -62,7 +62,7 @@ void add_edits(const Path& folder, std::uint64_t bytes) {
   CHECK(position + kMostEdits <= goal);
   const Chain chain(position);
   const auto nothing = [] { return std::size_t{0}; };
-  const auto pending = std::make_unique<PendingEdits>(2 * bytes, 2 * bytes, nothing);
+  const auto pending = std::make_unique<PendingEdits>(2 * bytes, 2 * bytes);
   FrameTable table(1024, nothing, {}, {});
   PatchFiles patches(*control, *pending, table);
   must(pending->await_inherited());

@@ -88,7 +88,7 @@ Result<PagePin> Applier::frame_for(const LoggedEdit& logged) {
   const std::size_t had = slot->bytes();
   if (had == 0) parts_.table.note_changed(id);
   slot->append(logged.edit, logged.record_end);
-  parts_.stubs.follow(logged.edit, logged.record_end);
+  if (parts_.stubs.follow(logged.edit, logged.record_end)) slot->count_stubbed();
   const std::size_t busy_bytes = parts_.pending.busy_bytes();
   if (slot->bytes() / busy_bytes > had / busy_bytes) busy_.push_back(id);
   if (parts_.warmer.wants_pages()) cold_.push_back(id);

@@ -15,15 +15,18 @@ constexpr std::size_t kSingleWriteCost = 2;
 constexpr std::size_t kMostPageCost = 3;
 // A page that is in memory is written alone if that frees so many times what a merge would.
 constexpr std::size_t kSingleWriteFactor = 2;
+// Memory moves only to where it is worth so much more.
+constexpr double kLeastGain = 1.25;
 
 }  // namespace
 
-EditBudget::EditBudget(std::size_t cache_bytes, std::size_t most, Others others)
+EditBudget::EditBudget(std::size_t cache_bytes, std::size_t most, StubMemory stubs)
     : most_(most),
       most_on_primary_(std::clamp(cache_bytes - std::min(cache_bytes, kPrimaryFrameBytes), most / 3, most)),
       step_(most / 64 + 1),
-      others_(std::move(others)),
-      share_(most) {}
+      stubs_(std::move(stubs)),
+      share_(most),
+      stub_limit_(most / 2) {}
 
 // A new primary keeps what it has, since a failover is no time for a burst of merges.
 void EditBudget::assume(Role role, std::size_t memory) {
@@ -34,7 +37,7 @@ void EditBudget::assume(Role role, std::size_t memory) {
 
 void EditBudget::accept(std::size_t memory) { raise_to(share_, memory + step_); }
 
-std::size_t EditBudget::most() const { return most_ - std::min(others_(), most_ / 4 * 3); }
+std::size_t EditBudget::most() const { return most_ - std::min(stubs_.held(), most_ / 4 * 3); }
 
 // What lies above the usual mark takes a burst of edits, or a bad spell of the disk.
 EditBudget::Marks EditBudget::marks() const {
@@ -96,21 +99,39 @@ bool EditBudget::approve(const Merge& merge, std::size_t memory) {
 // and so does a page of a merge.
 void EditBudget::rebalance(const Inflow& inflow, double reads_a_byte, std::size_t memory) {
   constexpr double kRemembered = 0.75;
-  constexpr double kLeastGain = 1.25;
   edits_lately_ = edits_lately_ * kRemembered + static_cast<double>(inflow.edits);
   chains_lately_ = chains_lately_ * kRemembered + static_cast<double>(inflow.chains);
   reads_lately_ = reads_lately_ * kRemembered + reads_a_byte;
+  stubbed_lately_ = stubbed_lately_ * kRemembered + static_cast<double>(inflow.stubbed);
   groups_are_sparse_ = false;  // The merger looks again.
-  if (role_ != Role::kPrimary) return;
+  const std::size_t usual = marks().usual;
+  if (role_ == Role::kCatchingUp || memory + step_ < usual) return;  // The mark decides nothing yet.
   const double writes_a_byte =
       chains_lately_ * (1 - chains_lately_ / (edits_lately_ + 1)) / static_cast<double>(memory + step_);
-  const std::size_t usual = marks().usual;
-  if (memory + step_ < usual) return;  // The mark decides nothing yet.
+  // A standby keeps stubs for when it leads. Its edits then make way for frames, and a byte is dearer.
+  if (role_ == Role::kStandby) return limit_stubs(2 * writes_a_byte);
+  limit_stubs(std::max(writes_a_byte, reads_lately_));
   if (writes_a_byte > kLeastGain * reads_lately_) {
     share_ = usual + step_;
   } else if (reads_lately_ > kLeastGain * writes_a_byte) {
     share_ = std::max(usual - std::min(usual, step_), most_ / 6);
   }
+}
+
+// Some always stay, to show what more would be worth. Stubs that take hardly any edits say nothing of that,
+// as during a load in the order of the keys, and leave by their own clock.
+void EditBudget::limit_stubs(double price) {
+  const std::size_t held = stubs_.held();
+  if (held < step_ || stubbed_lately_ < edits_lately_ / 256) return;
+  // A chain that a stub begins needs a read after all, though one that neighbours share.
+  const double spared =
+      stubbed_lately_ * (1 - chains_lately_ / (edits_lately_ + 1) / 2) / static_cast<double>(held);
+  if (price > kLeastGain * spared) {
+    stub_limit_ = std::max(std::min(stub_limit_, held) - step_, most_ / 16);
+  } else if (spared > kLeastGain * price) {
+    stub_limit_ = std::min(stub_limit_ + step_, most_ / 2);
+  }
+  stubs_.set_limit(stub_limit_);
 }
 
 }  // namespace tideline

@@ -13,18 +13,22 @@ namespace tideline {
 //
 // The merger keeps them at a *mark*. A standby needs few frames, and raises that until a merge is worth its
 // transfers. One that is catching up takes all that it may. A primary moves it to where a byte spares as many
-// writes as it would spare reads in a frame.
+// writes as it would spare reads in a frame. Stubs keep as much as spares more than either.
 class EditBudget {
  public:
   enum class Role : std::uint8_t { kCatchingUp, kStandby, kPrimary };
-  // What others hold of the edits' memory at present.
-  using Others = std::function<std::size_t()>;
+  // Stubs take their memory from the edits'.
+  struct StubMemory {
+    std::function<std::size_t()> held = [] { return std::size_t{0}; };
+    std::function<void(std::size_t)> set_limit = [](std::size_t) {};
+  };
 
   // Edits that came. Each chain that is begun ends in one write, and each other edit has spared one.
   struct Inflow {
     std::uint64_t bytes = 0;
     std::uint64_t edits = 0;
     std::uint64_t chains = 0;
+    std::uint64_t stubbed = 0;  // Those that a stub took, and so spared a read, or would have on a primary.
   };
   // What merging some groups would do.
   struct Merge {
@@ -40,7 +44,7 @@ class EditBudget {
   // Likewise, for one that leaves a frame, since that write needs no read.
   static constexpr std::size_t kMostEvictedBytes = kPageBytes / 8;
 
-  EditBudget(std::size_t cache_bytes, std::size_t most, Others others);
+  EditBudget(std::size_t cache_bytes, std::size_t most, StubMemory stubs);
 
   // Roles only follow each other in their order.
   void assume(Role role, std::size_t memory);
@@ -77,19 +81,23 @@ class EditBudget {
 
   [[nodiscard]] Marks marks() const;
   void note_yield(std::size_t page_bytes);
+  // For what a byte spares elsewhere.
+  void limit_stubs(double price);
 
   const std::size_t most_;
   const std::size_t most_on_primary_;
   const std::size_t step_;
-  const Others others_;
+  const StubMemory stubs_;
   std::atomic<Role> role_ = Role::kCatchingUp;
   std::atomic<std::size_t> share_;
   std::atomic<std::size_t> busy_bytes_ = kMostPageBytes;
   // What a primary's merger frees for the cost of writing one page alone. 0 until it has found full groups.
   std::atomic<std::size_t> yield_ = 0;
   std::atomic<bool> groups_are_sparse_ = false;
+  std::size_t stub_limit_;
   double edits_lately_ = 0;
   double chains_lately_ = 0;
+  double stubbed_lately_ = 0;
   double reads_lately_ = 0;
 };
 

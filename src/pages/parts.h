@@ -29,7 +29,8 @@ struct PageCache::Parts {
                     ? Fetcher::of_absent_pages(*files->absent(), *options.origin, interruption.get_token())
                     : nullptr),
         position(log, control.state()),
-        pending(cache_bytes, options.pending_bytes(), [this] { return stubs.memory(); }),
+        pending(cache_bytes, options.pending_bytes(),
+                {[this] { return stubs.memory(); }, [this](std::size_t bytes) { stubs.set_limit(bytes); }}),
         table(
             FrameTable::capacity_within(options.cache_bytes),
             [this] { return edits_and_versions() + base.packed_bytes(); },

@@ -83,9 +83,13 @@ void PendingEdits::Slot::append(const Edit& edit, Lsn position) {
   group_->append(edit, position);
   stripe_.news += edit.runs.size() + 1;
   all_.account(before, group_->memory());
-  stripe_.inflow.bytes += bytes() - had;
+  count(bytes() - had, had == 0);
+}
+
+void PendingEdits::Slot::count(std::size_t edit_bytes, bool begins_chain) {
+  stripe_.inflow.bytes += edit_bytes;
   stripe_.inflow.edits += 1;
-  stripe_.inflow.chains += had == 0 ? 1 : 0;
+  stripe_.inflow.chains += begins_chain ? 1 : 0;
   all_.count_inflow(stripe_);
 }
 
@@ -128,15 +132,17 @@ void PendingEdits::account(std::size_t before, std::size_t after) {
 
 void PendingEdits::count_inflow(Stripe& stripe) {
   if (stripe.inflow.bytes < budget_.step() / kGroupClasses) return;
-  const auto [bytes, edits, chains] = std::exchange(stripe.inflow, {});
+  const auto [bytes, edits, chains, stubbed] = std::exchange(stripe.inflow, {});
   inflow_edits_.fetch_add(edits, std::memory_order_relaxed);
   inflow_chains_.fetch_add(chains, std::memory_order_relaxed);
+  inflow_stubbed_.fetch_add(stubbed, std::memory_order_relaxed);
   const std::uint64_t had = inflow_bytes_.fetch_add(bytes, std::memory_order_relaxed);
   if (had < budget_.step() && had + bytes >= budget_.step()) call_merger();
 }
 
 EditBudget::Inflow PendingEdits::take_inflow() {
-  return {inflow_bytes_.exchange(0), inflow_edits_.exchange(0), inflow_chains_.exchange(0)};
+  return {inflow_bytes_.exchange(0), inflow_edits_.exchange(0), inflow_chains_.exchange(0),
+          inflow_stubbed_.exchange(0)};
 }
 
 void PendingEdits::wake_merger() {
@@ -151,7 +157,7 @@ bool PendingEdits::shelve(const PagePin& pin, std::size_t had) {
   const ReadLatch latch(pin);
   if (!frame.dirty()) return true;
   const std::size_t limit = budget_.shelving_limit(memory());
-  if (!frame.ready() || frame.changed.bytes() > limit) return false;
+  if (!frame.ready() || frame.changed.bytes() > std::max(limit, EditBudget::kMostEvictedBytes)) return false;
   Bytes& runs = task_local<ShelvedRuns>().bytes;
   runs.clear();
   Encoder out(runs);
@@ -159,7 +165,10 @@ bool PendingEdits::shelve(const PagePin& pin, std::size_t had) {
   frame.changed.encode_runs(latch.body(), runs);
   {
     Slot slot(*this, pin.id());
-    if (slot.bytes() > had || slot.bytes() + runs.size() > limit) return false;
+    if (slot.bytes() > had || slot.bytes() + runs.size() > limit) {
+      slot.count(runs.size(), slot.bytes() == 0);  // It shares its write with the page's other edits, if any.
+      return false;
+    }
     slot.append({pin.id(), stated_body_crc(frame.page), false, runs}, latch.position());
   }
   frame.dirty_since = Lsn::max();

@@ -65,6 +65,10 @@ class PendingEdits {
     // As apply_edit(), for each; see may_mend(). Edits that a whole page has already are forgotten.
     [[nodiscard]] bool apply(char* page, bool torn, Lsn consistent_at);
     void append(const Edit& edit, Lsn position);
+    // For an edit that is written at once, in place of an append().
+    void count(std::size_t edit_bytes, bool begins_chain);
+    // After an append() that the page's stub has followed.
+    void count_stubbed() { ++stripe_.inflow.stubbed; }
     // Whether those from before the cache opened are among them.
     [[nodiscard]] bool is_inherited() const { return all_.inheritance_.has(class_of(group_of(page_))); }
     // Whether a primary may append an edit without having read the page.
@@ -92,8 +96,8 @@ class PendingEdits {
     return edit.clears || position <= consistent_at;
   }
 
-  PendingEdits(std::size_t cache_bytes, std::size_t most_bytes, EditBudget::Others others)
-      : budget_(cache_bytes, most_bytes, std::move(others)) {}
+  PendingEdits(std::size_t cache_bytes, std::size_t most_bytes, EditBudget::StubMemory stubs = {})
+      : budget_(cache_bytes, most_bytes, std::move(stubs)) {}
 
   void assume(EditBudget::Role role) {
     budget_.assume(role, memory());
@@ -182,6 +186,7 @@ class PendingEdits {
   std::atomic<std::uint64_t> inflow_bytes_ = 0;
   std::atomic<std::uint64_t> inflow_edits_ = 0;
   std::atomic<std::uint64_t> inflow_chains_ = 0;
+  std::atomic<std::uint64_t> inflow_stubbed_ = 0;
   alignas(64) std::atomic<std::size_t> reserved_ = 0;
   std::atomic<bool> called_ = false;
   std::size_t next_to_weigh_ = 0;  // A stripe.

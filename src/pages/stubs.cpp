@@ -113,6 +113,7 @@ bool Stubs::commit(PageCache& cache, const Edit& edit, Stub& after, bool useful,
   change.include(edit);
   after.position = change.commit();
   slot.append(edit, after.position);
+  slot.count_stubbed();
   useful ? keep(edit.page, after) : drop(edit.page);
   edits_.fetch_add(1, std::memory_order_relaxed);
   return true;
@@ -199,13 +200,14 @@ void Stubs::renew(PageId id, const char* page, bool spoil) {
 }
 
 // The edit's two checksums prove that the stub was of the version that the primary changed.
-void Stubs::follow(const Edit& edit, Lsn position) {
+bool Stubs::follow(const Edit& edit, Lsn position) {
   Stub stub;
-  if (!store_.wants(edit.page) || !load_or_note_lack(edit.page, stub)) return;
+  if (!store_.wants(edit.page) || !load_or_note_lack(edit.page, stub)) return false;
   const bool follows = position > stub.position && has_body_check(edit) && rules_->advance(stub, edit) &&
                        stub.body_crc == edit.body_crc && same_body_check(stub.body_check, stated_check(edit));
   stub.position = position;
   follows ? keep(edit.page, stub) : drop(edit.page);
+  return follows;
 }
 
 StubStatistics Stubs::statistics() const {

@@ -60,8 +60,8 @@ class Stubs {
   void note_replayed(const Edit& edit) {
     if (rules_ != nullptr && rules_->calls_for_stub(edit)) want(edit.page);
   }
-  // Replay has left this edit pending, and still holds the page's slot.
-  void follow(const Edit& edit, Lsn position);
+  // Replay has left this edit pending, and still holds the page's slot. Gives whether its stub took it.
+  bool follow(const Edit& edit, Lsn position);
   void drop(PageId page);
 
   [[nodiscard]] bool are_on() const { return rules_ != nullptr; }

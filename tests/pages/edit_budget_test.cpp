@@ -19,14 +19,18 @@ class APrimarysEdits : public testing::Test {
       const std::size_t memory = budget_.merge_above();
       const std::size_t edits = budget_.step() / 100;
       const double chain = 1 + 2 * static_cast<double>(memory) / 100 / pages;
-      budget_.rebalance(
-          {budget_.step(), edits, static_cast<std::uint64_t>(static_cast<double>(edits) / chain)},
-          reads_a_byte_and_edit * static_cast<double>(edits), memory);
+      const auto chains = static_cast<std::uint64_t>(static_cast<double>(edits) / chain);
+      budget_.rebalance({budget_.step(), edits, chains, edits / 2 * stub_bytes_ / (all_stub_bytes_ + 1)},
+                        reads_a_byte_and_edit * static_cast<double>(edits), memory);
     }
   }
 
-  std::size_t others_ = 0;
-  EditBudget budget_{kCache, kMost, [this] { return others_; }};
+  std::size_t stub_bytes_ = 0;
+  std::size_t all_stub_bytes_ = 0;  // With those, half of all edits would need no read.
+  EditBudget budget_{kCache,
+                     kMost,
+                     {[this] { return stub_bytes_; },
+                      [this](std::size_t limit) { stub_bytes_ = std::min(limit, all_stub_bytes_); }}};
 };
 
 TEST_F(APrimarysEdits, TakeTheFramesThatSpareNoReads) {
@@ -54,11 +58,21 @@ TEST_F(APrimarysEdits, GainNothingFromMemoryWhereHardlyTwoMeet) {
   EXPECT_LT(budget_.merge_above(), kMost / 4);
 }
 
-TEST_F(APrimarysEdits, MakeWayForOthers) {
+TEST_F(APrimarysEdits, MakeWayForStubs) {
   run(1e6, 0);
-  others_ = kMost / 2;
+  stub_bytes_ = kMost / 2;
   EXPECT_LT(budget_.merge_above(), kMost / 2);
   EXPECT_FALSE(budget_.has_room(kMost / 2));
+}
+
+TEST_F(APrimarysEdits, TakeTheMemoryOfStubsOnlyWhileThoseSpareLess) {
+  all_stub_bytes_ = stub_bytes_ = kMost / 3;
+  run(1e6, 0);
+  EXPECT_EQ(stub_bytes_, all_stub_bytes_);
+  run(1e6, 10.0 / kCache);
+  EXPECT_EQ(stub_bytes_, kMost / 16);
+  run(1e6, 0);
+  EXPECT_EQ(stub_bytes_, all_stub_bytes_);
 }
 
 TEST_F(APrimarysEdits, AreShelvedWhileFullGroupsAreMerged) {
@@ -78,7 +92,7 @@ TEST_F(APrimarysEdits, LeaveByWritesThatNeedNoReadWhereGroupsAreSparse) {
 }
 
 TEST(EditBudget, APromotionForcesNoMergeOnALargeCache) {
-  EditBudget budget(kCache, kMost, [] { return std::size_t{0}; });
+  EditBudget budget(kCache, kMost, {});
   budget.assume(EditBudget::Role::kStandby, kMost / 4 * 3);
   budget.assume(EditBudget::Role::kPrimary, kMost / 4 * 3);
   EXPECT_GE(budget.merge_above(), kMost / 4 * 3);
