@@ -1,6 +1,7 @@
 #include "pages/checkpointer.h"
 
 #include "base/logging.h"
+#include "runtime/device.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
 
@@ -178,7 +179,10 @@ Result<> Checkpointer::record(Lsn redo, Lsn goal, Patches patches, const std::st
   if (patches == Patches::kDrop && !drops) files = control_.state().patches;
   if (patches == Patches::kSpill) {
     set_disk_urgency(urgency());
-    files = TRY(patches_.spill(goal));
+    set_firm_share(true);
+    Result<std::vector<PatchFile>> spilled = patches_.spill(goal);
+    set_firm_share(false);
+    files = TRY(std::move(spilled));
     if (!files.empty()) TRY(writer_.cover(files.back().reach, PageWriter::Unsaved::kWait, stop));
   }
   TRY(fault_point("checkpoint.before_sync"));

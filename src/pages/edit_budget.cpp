@@ -51,10 +51,15 @@ std::size_t EditBudget::merge_above() const {
   return groups_are_sparse_.load(std::memory_order_relaxed) ? marks().forced : marks().usual;
 }
 
-// Replay waits for room among the edits, so a standby's merger always presses.
-bool EditBudget::is_pressing(std::size_t memory) const {
+// Replay waits for room among the edits. A primary's merger gives way at first. But it would rather slow the
+// commits than let the room run out, since single writes then cost the disk many times as much.
+Urgency EditBudget::urgency(std::size_t memory) const {
   const Marks at = marks();
-  return memory > (role_ == Role::kPrimary ? at.usual + (at.forced - at.usual) / 2 : at.usual);
+  if (memory <= at.usual) return Urgency::kBulk;
+  if (role_ != Role::kPrimary) return Urgency::kCatchingUp;
+  const std::size_t third = (at.forced - at.usual) / 3;
+  if (memory <= at.usual + third) return Urgency::kBulk;
+  return memory <= at.usual + 2 * third ? Urgency::kCatchingUp : Urgency::kMiss;
 }
 
 // Where groups are sparse, ever shorter chains end in a write as the room runs out, until they leave as fast

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "pages/page.h"
+#include "runtime/file.h"
 
 namespace tideline {
 
@@ -55,8 +56,8 @@ class EditBudget {
   // The frames follow the edits' memory in steps of this size.
   [[nodiscard]] std::size_t step() const { return step_; }
   [[nodiscard]] std::size_t merge_above() const;
-  // Whether the merger must not give way to other work any more.
-  [[nodiscard]] bool is_pressing(std::size_t memory) const;
+  // The merger's.
+  [[nodiscard]] Urgency urgency(std::size_t memory) const;
   // Whether a primary may add edits of pages that it has not read.
   [[nodiscard]] bool has_room(std::size_t memory) const { return memory < marks().top; }
 

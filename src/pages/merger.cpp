@@ -1,6 +1,7 @@
 #include "pages/merger.h"
 
 #include "base/logging.h"
+#include "runtime/device.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -164,14 +165,14 @@ void Merger::rebalance() {
 }
 
 void Merger::run(const std::stop_token& stop) {
+  set_firm_share(true);
   for (bool more = false; more ? !stop.stop_requested() : pending_.wait_until_merge_is_due(stop);) {
     rebalance();
     loader_.base().fit_share();
     std::vector<PageId> in_the_way = table_.retire_surplus();
     sort_and_deduplicate(in_the_way);
     (void)write(in_the_way, Lsn::max(), Frames::kFreed, stop);  // Or else the evictor will.
-    set_disk_urgency(pending_.budget().is_pressing(pending_.memory()) ? Urgency::kCatchingUp
-                                                                      : Urgency::kBulk);
+    set_disk_urgency(pending_.budget().urgency(pending_.memory()));
     // While patch files are read, it only makes room for their edits.
     const Result<bool> merged = pending_.inheritance().is_complete() ? merge_some(stop) : false;
     more = merged.value_or(false);

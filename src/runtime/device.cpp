@@ -22,8 +22,9 @@ constexpr std::size_t kCatchingUpShares = 2;
 constexpr std::size_t kLeastQueue = 32;
 constexpr double kToleratedSlowdown = 1.5;
 
-struct Writes {
+struct DiskClaims {
   bool pressing = false;
+  bool firm = false;
 };
 
 bool is_held_back(Urgency urgency) { return urgency == Urgency::kCatchingUp || urgency == Urgency::kBulk; }
@@ -62,9 +63,10 @@ Device::Turn::Turn(Device& device, Urgency urgency, std::size_t bytes, std::size
       urgency_(urgency),
       bytes_(bytes),
       transfers_(transfers),
-      pressing_(writing && task_local<Writes>().pressing) {
+      pressing_(writing && task_local<DiskClaims>().pressing),
+      firm_(is_held_back(urgency) && task_local<DiskClaims>().firm) {
   if (pressing_) ++device.pressing_writes_;
-  if (is_held_back(urgency)) device.admit(urgency, bytes);
+  if (is_held_back(urgency)) device.admit(urgency, firm_, bytes);
   if (urgency == Urgency::kMiss && transfers > 1) {
     const bool gives_way = !writing && device.pressing_writes_.load(std::memory_order_relaxed) > 0;
     places_.emplace(writing ? device.write_places_ : device.read_places_,
@@ -86,7 +88,7 @@ Device::Turn::~Turn() {
   tally.transfers.fetch_add(transfers_, std::memory_order_relaxed);
   tally.bytes.fetch_add(bytes_, std::memory_order_relaxed);
   if (is_held_back(urgency_)) {
-    device_.release(urgency_, bytes_, ended);
+    device_.release(urgency_, firm_, bytes_, ended);
     return;
   }
   tally.nanoseconds.fetch_add(Duration(ended - began_).count(), std::memory_order_relaxed);
@@ -96,21 +98,30 @@ Device::Turn::~Turn() {
 std::size_t Device::piece_bytes(Urgency urgency) const {
   constexpr std::size_t kMostPieceBytes = 2 * kMiB;
   if (!is_held_back(urgency)) return kMostPieceBytes;
-  const std::size_t window = window_bytes() * (urgency == Urgency::kCatchingUp ? kCatchingUpShares : 1);
+  const std::size_t window = window_for(urgency, task_local<DiskClaims>().firm);
   return std::min(window / 2 / kDirectAlignment * kDirectAlignment, kMostPieceBytes);
+}
+
+std::size_t Device::window_for(Urgency urgency, bool firm) const {
+  if (urgency == Urgency::kBulk && !firm) return window_bytes();
+  return std::max(window_bytes(), kLeastWindowBytes) *
+         (urgency == Urgency::kCatchingUp ? kCatchingUpShares : 1);
+}
+
+Device::Line& Device::line_for(Urgency urgency, bool firm) {
+  if (firm) return firm_;
+  return urgency == Urgency::kCatchingUp ? catching_up_ : bulk_;
 }
 
 // Catching up must outrun the log, so it has twice the window and bulk work gets what it leaves. Neither
 // starves. Memory has no queue to keep short: a window would only make all bulk work share one processor.
-void Device::admit(Urgency urgency, std::size_t bytes) {
+void Device::admit(Urgency urgency, bool firm, std::size_t bytes) {
   if (in_memory_) return;
   std::unique_lock lock(mutex_);
-  Line& line = lines_[std::to_underlying(urgency)];
-  const Line& catching_up = lines_[std::to_underlying(Urgency::kCatchingUp)];
+  Line& line = line_for(urgency, firm);
   const auto fits = [&] {
-    const std::size_t wanted = line.bytes_in_flight + bytes;
-    return urgency == Urgency::kCatchingUp ? wanted <= kCatchingUpShares * window_bytes()
-                                           : wanted + catching_up.bytes_in_flight <= window_bytes();
+    const std::size_t ahead = &line == &bulk_ ? catching_up_.bytes_in_flight : 0;
+    return ahead + line.bytes_in_flight + bytes <= window_for(urgency, firm);
   };
   const std::uint64_t ticket = line.asked++;
   moved_.wait(lock, [&] { return ticket == line.admitted && (line.bytes_in_flight == 0 || fits()); });
@@ -120,16 +131,34 @@ void Device::admit(Urgency urgency, std::size_t bytes) {
   if (line.admitted != line.asked) moved_.notify_all();
 }
 
-void Device::release(Urgency urgency, std::size_t bytes, Instant time) {
+void Device::release(Urgency urgency, bool firm, std::size_t bytes, Instant time) {
   if (in_memory_) return;
   const std::lock_guard lock(mutex_);
-  lines_[std::to_underlying(urgency)].bytes_in_flight -= bytes;
+  line_for(urgency, firm).bytes_in_flight -= bytes;
   if (time - epoch_began_ >= kEpoch) end_epoch(time);
   moved_.notify_all();
 }
 
+// A disk that is always slow has no spells, and bulk work that waited for a good one would never run. Nor
+// does it help to stop that work where the log moves little.
+bool Device::is_bad_spell(double latency) {
+  constexpr double kForgetting = 1.0005;
+  constexpr double kSlowdown = 3;
+  constexpr Duration kUnnoticed = 1500us;
+  std::uint64_t all = 0;
+  for (const Tally& tally : tallies_) all += tally.bytes;
+  const std::uint64_t log = tallies_[std::to_underlying(Urgency::kCommit)].bytes;
+  const bool log_needs_much =
+      3 * (log - std::exchange(log_bytes_, log)) > all - std::exchange(all_bytes_, all);
+  if (latency == 0) return false;
+  best_commits_ = best_commits_ == 0 ? latency : std::min(latency, kForgetting * best_commits_);
+  return log_needs_much &&
+         latency > std::max(kSlowdown * best_commits_, static_cast<double>(kUnnoticed.count()));
+}
+
 void Device::end_epoch(Instant time) {
-  const bool probed = window_bytes() == kLeastWindowBytes;
+  const bool probed = window_bytes() <= kLeastWindowBytes;
+  double commit_latency = 0;
   bool awaited = false;
   bool slowed = false;
   for (std::size_t kind = 0; kind < gauges_.size(); ++kind) {
@@ -141,19 +170,25 @@ void Device::end_epoch(Instant time) {
     awaited = true;
     const double latency = static_cast<double>(gauge.nanoseconds - before.nanoseconds) /
                            static_cast<double>(gauge.operations - before.operations);
+    if (kind == std::to_underlying(Urgency::kCommit)) commit_latency = latency;
     // It rises slowly, or nodes on one disk would each take the others' load for the disk's own slowness.
     // Only if shutting the window does not help has the disk or the load really changed.
-    const double most_rise = !probed ? 1 : earned_window_ == kLeastWindowBytes ? 1.25 : 1.02;
+    const double most_rise = !probed ? 1 : earned_window_ <= kLeastWindowBytes ? 1.25 : 1.02;
     gauge.undisturbed = gauge.undisturbed == 0 ? latency : std::min(latency, most_rise * gauge.undisturbed);
     slowed = slowed || latency > kToleratedSlowdown * gauge.undisturbed;
   }
-  if (slowed) {
-    earned_window_ /= 2;
+  if (is_bad_spell(commit_latency)) {
+    earned_window_ = std::max(earned_window_ / 2, kBadSpellWindowBytes);
+  } else if (earned_window_ < kLeastWindowBytes) {
+    earned_window_ = awaited ? earned_window_ + earned_window_ / 8 : kLeastWindowBytes;
+  } else if (slowed) {
+    earned_window_ = std::max(earned_window_ / 2, kLeastWindowBytes);
   } else if (window_was_full_) {
-    earned_window_ += awaited ? earned_window_ / 8 : earned_window_;
+    earned_window_ =
+        std::min(earned_window_ + (awaited ? earned_window_ / 8 : earned_window_), kMostWindowBytes);
   }
-  earned_window_ = std::clamp(earned_window_, kLeastWindowBytes, kMostWindowBytes);
-  window_ = awaited && ++epoch_ % kEpochsPerProbe == 0 ? kLeastWindowBytes : earned_window_;
+  const bool probes = awaited && ++epoch_ % kEpochsPerProbe == 0;
+  window_ = probes ? std::min(earned_window_, kLeastWindowBytes) : earned_window_;
   window_was_full_ = false;
   epoch_began_ = time;
 }
@@ -172,7 +207,9 @@ DeviceLoad Device::load() const {
   return load;
 }
 
-void set_writes_pressing(bool pressing) { task_local<Writes>().pressing = pressing; }
+void set_writes_pressing(bool pressing) { task_local<DiskClaims>().pressing = pressing; }
+
+void set_firm_share(bool firm) { task_local<DiskClaims>().firm = firm; }
 
 DeviceLoad device_load(const Path& folder) {
   static Mutex mutex;

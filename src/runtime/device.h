@@ -30,7 +30,8 @@ struct DeviceLoad {
 // and cache misses therefore go at once, and other work only as far as a window of bytes in flight allows.
 // The window opens while they take less than half as long again as they do with it shut, and that is measured
 // anew about once a second. So a slow or crowded disk still gives the background its share, and an idle one
-// gives it everything.
+// gives it everything. Only in a *bad spell*, when the log needs much of a disk that has turned slow, does
+// bulk work get less. See journal/disk-spells.md.
 class Device {
  public:
   static constexpr std::size_t kUsualQueue = 256;
@@ -55,6 +56,7 @@ class Device {
     const std::size_t bytes_;
     const std::size_t transfers_;
     const bool pressing_;
+    const bool firm_;
     Instant began_;
     std::optional<Allowance::Loan> places_;
   };
@@ -67,6 +69,7 @@ class Device {
   // A tmpfs, where a transfer is only a copy.
   [[nodiscard]] bool in_memory() const { return in_memory_; }
 
+  static constexpr std::size_t kBadSpellWindowBytes = 256 * kKiB;
   static constexpr std::size_t kLeastWindowBytes = kMiB;
   static constexpr std::size_t kMostWindowBytes = 16 * kMiB;
 
@@ -91,8 +94,12 @@ class Device {
     std::size_t bytes_in_flight = 0;
   };
 
-  void admit(Urgency urgency, std::size_t bytes);
-  void release(Urgency urgency, std::size_t bytes, Instant time);
+  [[nodiscard]] std::size_t window_for(Urgency urgency, bool firm) const;
+  Line& line_for(Urgency urgency, bool firm);
+  void admit(Urgency urgency, bool firm, std::size_t bytes);
+  void release(Urgency urgency, bool firm, std::size_t bytes, Instant time);
+  // `latency` is that of this epoch's commits, or 0.
+  [[nodiscard]] bool is_bad_spell(double latency);
   void end_epoch(Instant time);
 
   const bool in_memory_;
@@ -106,8 +113,13 @@ class Device {
 
   Mutex mutex_;  // Guards the rest.
   CondVar moved_;
-  std::array<Line, 4> lines_;
+  Line bulk_;
+  Line catching_up_;
+  Line firm_;
   std::array<Gauge, 2> gauges_;
+  double best_commits_ = 0;      // Their latency in the good spells of about the last minute.
+  std::uint64_t log_bytes_ = 0;  // These two as of the epoch's start.
+  std::uint64_t all_bytes_ = 0;
   std::size_t earned_window_ = kLeastWindowBytes;
   Instant epoch_began_;
   std::uint64_t epoch_ = 0;
@@ -117,6 +129,11 @@ class Device {
 // While this task's writes are *pressing*, batches of misses get half of their places on that device. More
 // places for the writes would free frames as well, but delay commits. See journal/saturated-disk.md.
 void set_writes_pressing(bool pressing);
+
+// While this task has a *firm share*, its bulk work or catching up has a window apart from all other such
+// work, and keeps it in a bad spell. It is for work that limits its own pace, and that only memory can put
+// off.
+void set_firm_share(bool firm);
 
 // Of the device that holds `folder`. Only the first call for a folder touches the disk.
 [[nodiscard]] DeviceLoad device_load(const Path& folder);

@@ -79,8 +79,9 @@ TEST_F(APrimarysEdits, AreShelvedWhileFullGroupsAreMerged) {
   const std::size_t memory = budget_.merge_above() + budget_.step();
   EXPECT_TRUE(budget_.approve({.bytes = 32 * 500, .pages = 32, .cost = 66}, memory));
   EXPECT_GT(budget_.shelving_limit(memory), 500);
-  EXPECT_FALSE(budget_.is_pressing(memory));
-  EXPECT_TRUE(budget_.is_pressing(memory + 3 * budget_.step()));
+  EXPECT_EQ(budget_.urgency(memory), Urgency::kBulk);
+  EXPECT_EQ(budget_.urgency(memory + budget_.step()), Urgency::kCatchingUp);
+  EXPECT_EQ(budget_.urgency(memory + 2 * budget_.step()), Urgency::kMiss);
 }
 
 TEST_F(APrimarysEdits, LeaveByWritesThatNeedNoReadWhereGroupsAreSparse) {

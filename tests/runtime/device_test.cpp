@@ -45,6 +45,42 @@ TEST(Device, OpensWhileNobodyWaitsAndClosesWhenCommitsSuffer) {
   }));
 }
 
+TEST(Device, LeavesABadSpellToAHeavyLogAndToFirmWork) {
+  Device device;
+  std::atomic<std::size_t> pieces = 0;
+  std::atomic<Duration> latency = Duration();
+  std::atomic<std::size_t> flushes = 0;
+  const auto bulk = flood(device, Urgency::kBulk, pieces);
+  const Task commits = start_task("commits", [&](const std::stop_token& stop) {
+    for (; sleep_for(100us, stop); ++flushes) {
+      const Device::Turn turn(device, Urgency::kCommit, kGiB);
+      if (const Duration slow = latency; slow > Duration()) sleep_for(slow);
+    }
+  });
+  // So many that some epoch has had flushes.
+  ASSERT_TRUE(soon([&] { return flushes > 1000; }));
+  const std::size_t so_far = pieces;
+  ASSERT_TRUE(soon([&] { return pieces > so_far + 10; }));
+  latency = 20ms;
+  ASSERT_TRUE(soon([&] { return device.window_bytes() == Device::kBadSpellWindowBytes; }));
+  EXPECT_GE(device.piece_bytes(Urgency::kCatchingUp), Device::kLeastWindowBytes);
+  set_firm_share(true);
+  EXPECT_GE(device.piece_bytes(Urgency::kBulk), Device::kLeastWindowBytes / 2);
+  set_firm_share(false);
+  latency = Duration();
+  EXPECT_TRUE(soon([&] { return device.window_bytes() >= Device::kLeastWindowBytes; }));
+}
+
+TEST(Device, FirmWorkWaitsForNoOtherWork) {
+  Device device;
+  const Device::Turn hung(device, Urgency::kCatchingUp, Device::kMostWindowBytes);
+  set_firm_share(true);
+  const Device::Turn first(device, Urgency::kCatchingUp, 256 * kKiB);
+  const Device::Turn second(device, Urgency::kBulk, 256 * kKiB);
+  set_firm_share(false);
+  EXPECT_EQ(device.load().all_operations, 0);  // All three are under way at once.
+}
+
 TEST(Device, CatchingUpDoesNotStarveBulkWork) {
   Device device;
   std::atomic<std::size_t> caught_up = 0;
