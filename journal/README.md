@@ -63,6 +63,8 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Pages out of place](out-of-place.md) | Against writing pages in runs elsewhere: built, measured and removed |
 | [Data larger than the cache](small-cache.md) | What held a small cache back |
 | [Cold pages](cold-pages.md) | Fewer transfers for a payment that misses |
+| [Writing in order](writing-in-order.md) | A primary that merges, and one price for frames, edits and stubs |
+| [Patches by class](patches-by-class.md) | How a node serves while it reads tens of GB of edits |
 | [Inserting without reading](leaf-stubs.md) | A stub for each leaf that is not in memory, against a buffer tree |
 | [Eviction](eviction.md) | That whoever needs a frame turns the clock |
 | [The disk's scheduler](disk-scheduler.md) | A window for bulk work, steered by the latency of commits |
@@ -76,6 +78,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Large values in order](values-in-order.md) | Page numbers that follow the log; who holds the disk rig's memory |
 | [Collecting after a rejoin](collecting-after-rejoin.md) | To leave the disk to the missed log; what made the spikes of p99 |
 | [Cheaper collecting](cheaper-collecting.md) | The roofline of copying; a parity in place of reading packs back; which files first |
+| [Sharing a disk that has spells](disk-spells.md) | Why the rate swings; a share for the merger, and bad spells for the log |
 | [Slow spells](slow-spells.md) | That the collector sits out a disk's slow spell |
 | [Stalls](stalls.md) | To free old log slowly |
 | [Disk space](disk-space.md) | What a full disk refuses, and holes for free pages |
