@@ -54,6 +54,7 @@ bool Merger::is_in_place(PageId page) {
 }
 
 std::vector<PageId> Merger::gaps_between(std::span<const PageId> pages) {
+  if (loader_.base().gap() != nullptr) return {};  // They might have to come from another node.
   const std::size_t most = std::min(kMostFilledBatchPages, table_.usable() / 32);
   std::vector<PageId> gaps;
   for (std::size_t i = 1; i < pages.size(); ++i) {
