@@ -42,7 +42,7 @@ Then leaving pages are written alone, stubs take no edits, and sessions wait for
 - **In a bad spell, other bulk work falls to 256 KiB.** That is when the log is a third of all bytes, and its flushes take over 1.5 ms and three times their best of the last minute or two.
   [An earlier trial](slow-spells.md#collecting-in-a-spell) let the collector rest by the latency alone. That took p99 from 166 to 42 ms, but would have stopped it for good on a disk that is always slow.
 
-RESULT
+These three were not timed against the old rules.
 
 ## What is left
 

@@ -36,9 +36,10 @@ The last two are equal at 8 KiB a transfer. We took the one with fewer transfers
 | 0.6.0 | 4.07 + 2.14; 52; 15 | 4.37 + 3.06; 62; 28 | 5.95 + 3.70; 80; 43 |
 | Stubs with a fixed half of the edits' memory | 3.73 + 2.35; 51; 26 | 4.66 + 4.00; 72; 52 | 7.56 + 4.46; 99; 69 |
 | Stubs by their price | 3.81 + 2.36; 52; 25 | 4.09 + 3.84; 66; 47 | 5.67 + 4.39; 83; 49 |
-| **And refused edits counted, and a standby's price doubled** | ROW32 | 4.47 + 3.23; 64; 32 | 5.20 + 4.12; 77; 44 |
+| **And refused edits counted, and a standby's price doubled** | 3.21 + 1.72; 41; 20, with 99 MiB | 4.47 + 3.23; 64; 32 | 5.20 + 4.12; 77; 44 |
 
-At a thirty-second, 1.9 of the pages move in groups, so the transfers fall from 6.2 to about 2.2. Below that the node is within 4% of 0.6.0, and a standby within 14%.
+At a thirty-second most written pages move in groups, so the transfers fall from 6.2 to about 2. Below that the primary is within 4% of 0.6.0, and a standby within 14%.
+The last row's smaller two had three million accounts, and the others 3.5.
 
 ## Wrong guesses
 
