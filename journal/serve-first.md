@@ -51,3 +51,28 @@ The archive trails by a second or two, which at peak would be half a GB more to 
 | Slots and the past | They read the log from its start and the archive before that, as after a catch-up by pages |
 | A damaged page | It is mended by a rewind, and the gap stays |
 | Peers of 0.6.0 | No node leaps below level 0.7, or before its pages are vetted. 0.6.0 refuses the control file |
+
+## Measured
+
+`bench/rejoin.py` on a quiet machine with 32 cores: five nodes, 2 million accounts, 40,000 payments a second, 10 s away. Eight readers ask the returning node for 2,000 cold accounts a second, and check each.
+Their latency counts from when a read was due. 0.6.0 was not run in turn: its figures are [the baseline's](baseline-0.6.0.md), of 19 to 21 s on the disk and 6 to 13 s in memory.
+
+| Pages come from | The node | First answers, s | Whole, s | Its readers' p99, ms | Payers' p99: before; during, ms |
+|---|---|--:|--:|--:|--:|
+| Standbys, confirmed by the primary | In memory | 0.94; 0.97 | 13.4; 10.9 | 3,526; 2,237 | 6.5; 116 and 6.5; 31 |
+| The same | On the disk | 0.37 | 34.5 | 10,730 | 2,660; 43 |
+
+A standby's usual p99 was 4 to 5 ms. The payers kept their rate, all answers were right, and all nodes' pages were equal afterwards. On the disk they had a backlog from when that node led.
+
+## Wrong guesses
+
+- **Standbys would spare the primary.** A repair takes pages from standbys, and the primary confirms them by digests. For that it reads the whole range from its files, so it did more work than sending them.
+  Stopwatches on a small shard gave the digests 15 of the fill's 22 thread-seconds, and each miss took three round trips. Scattered pages, as at 2 TB, came from the primary anyway. Now all do.
+- **Listing the discarded rows could come first.** It reads the old log from the redo pointer, and took 3.5 s. It now keeps those files open through the restart.
+
+## Not done
+
+- The gap is filled by pages alone. At 2 TB a payment changes several cold pages, so that moves about four times the bytes of the log, and a node may be whole later than by replay.
+  Beyond about a minute and a half away at peak, the pages would miss the default deadline, and the node catches up first, as before. Filling the gap with its edits, and copying only the large values, would mend both.
+- A node that kept running does not leap. Diverged pages are still copied before the node serves.
+- A crash starts the copy again.

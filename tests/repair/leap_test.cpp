@@ -62,6 +62,7 @@ class Leaping : public testing::Test {
   Task supply_readers() {
     return start_task("filler", [this](const std::stop_token& stop) {
       const ArmedFault held("gap.batch", [] { return fail(ErrorCode::kDiskFull, "held back"); });
+      const ArmedFault open("gap.before_sync", [] { return fail(ErrorCode::kIo, "held back"); });
       (void)fill(stop);
     });
   }
