@@ -25,6 +25,7 @@ Other work kept the machine at twice its cores, and runs of one case differed th
 | That, and the payee's balance | 8,300 | 3,600 | 44% | 8,900 | 4,600 | 31% |
 | The same, `FOR UPDATE` | 4,300 | 4,000 | 0 | 4,700 | 4,900 | 37% |
 
+Eleven more pairs, on a less crowded machine, gave 22,200 against 21,300 for the second load, and 36,000 against 36,300 for the third. In both, 0.004% of attempts failed.
 In a profile of the third load, recording and checking take 3.2% of the primary's processor time. At `READ COMMITTED`, the line takes 0.13%.
 
 **The busy balance that is read without a lock** could be helped by locking, in the retry, the row on which the last attempt failed. The last two rows bound the gain at about a tenth of the rate, since the row is then held through a round trip.
@@ -48,5 +49,7 @@ It would also make a plain `SELECT` lock, and so let a reader deadlock. It was n
 The random schedules found one hole in about 30 runs. A statement waited for a row that was then deleted, and an equal row took its key. The statement saw no row, and the read compared equal.
 We had thought that the first read would cover a row found gone. Now a statement that has acted on two moments always conflicts.
 Reading the code found another: a foreign key's check depends on its parent's partitions, which no statement names.
+
+Three kinds of write skew, raced on tables larger than the cache, left no anomaly in 61,000 transactions. At `REPEATABLE READ` they left 2,740 within three seconds.
 
 Nineteen omissions were tried one at a time, and each failed a test: every kind of read, the helpers' reads, the merge, each of the four waits, and the checks of definitions and before an error.
