@@ -48,6 +48,9 @@ Each part was left out in turn, and the scenarios of `tests/simulation/gateway_t
 | Payments a second | 48,000, 54,000, 69,000 | 44,000, 64,000, 67,000 |
 | A round trip, median | Up to 33 µs | 50 to 63 µs |
 
+A second set, under like load, was worse: 19.5, 16.5 and 17.3 µs for the gateway, 56 to 58 µs against 51 to 58 for the primary, and 75 µs against 25 to 31 for a round trip.
+Over half of the gateway's time is in the kernel, a quarter in OpenSSL, and a tenth in its own code. The goal of 15 µs is not shown, nor that the top rate falls by at most 5%.
+
 ## The pause
 
 With pools of eight and default settings, on that machine, once each: psycopg, JDBC with HikariCP, pgx and node-postgres lost no connection and had no commit in doubt. The slowest payer waited
@@ -62,6 +65,9 @@ With 2,000 TLS sessions and 10,000 payments a second, no connection was lost and
 | A handshake starts without the lock of its TLS context | 3.1 s, from 7 s or more |
 
 Two of these had one cause. Those who sleep on a `Mutex` are woken one at a time, and on a busy machine each needs milliseconds to get a processor. So 2,000 sleepers take seconds, however short the hold.
+
+After all three, at 20,000 payments a second, the pauses were 4.0 s for a switchover, 1.1 s for a crash and 4.5 s for a freeze. Only in the crash had the new primary served 2,000 sessions before,
+so a guess is that the others paid for growing their heaps.
 
 What is left is the new primary's one thread that accepts connections and maps a stack for each, which took over 1 ms for each there. If that shows on a quiet machine too,
 the gateway should keep spare links open to the synchronous standbys.
