@@ -47,7 +47,7 @@ Pages for a payment, with a million to 1.5 million accounts in memory-backed fil
 | A lone insertion does not count as a use of its frame; a third cached | 0.37 + 0.44 | 0.27 + 0.39 |
 | The stubs' memory follows the load; a sixty-fourth cached. The primary's KB; a standby's | 76; 49 | 67; 31 |
 
-So stubs alone only trade reads for the merger's work, and they need [pending edits](pending-edits.md) that are merged in order.
+So stubs alone only trade reads for the merger's work, and they need [writing in order](writing-in-order.md).
 Where memory is small, 0.6.0 moves 65 KB on the primary and 28 on a standby. The few stubs that always stay cost that 3% and 12%.
 At a thirty-second of 1.2 GB the primary moved 54 KB against 53, but three quarters of its writes were merges in large transfers. A standby moved 22 KB against 14.
 

@@ -1,6 +1,5 @@
 #include "node/config/config.h"
 
-#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -69,11 +68,11 @@ ValueKind name(std::string Config::* member) {
   return field;
 }
 
-ValueKind one_of(std::string Config::* member, const std::vector<std::string_view>& words) {
+ValueKind on_off_or_checked(std::string Config::* member) {
   ValueKind field = text(member);
   field.read = [=](Config& config, const Given& given) -> Result<> {
-    if (std::ranges::count(words, given.text) == 0)
-      return fail(ErrorCode::kInvalid, "it must be one of: {}", fmt::join(words, ", "));
+    if (given.text != "on" && given.text != "off" && given.text != "checked")
+      return fail(ErrorCode::kInvalid, "it must be on, off or checked");
     config.*member = given.text;
     return {};
   };
@@ -329,7 +328,7 @@ const std::vector<Setting>& settings() {
 
     {"Memory and disk", "cache_size", size(&C::cache_size, 16 * kMiB), "The page cache, with its bookkeeping. Part of it holds pages compressed, when that spares reads.", kAtRestart},
     {"Memory and disk", "edit_memory", size(&C::edit_memory, 0), "The most of `cache_size` that may keep small changes, so that a page is written once for many. A node takes as much of it as pays. 0, and the limit, is three quarters.", kAtRestart},
-    {"Memory and disk", "leaf_stubs", one_of(&C::leaf_stubs, {"on", "off", "checked"}), "Whether rows are inserted without reading their pages, with the help of a summary in memory. `checked` reads them all the same, and stops the node if a summary is wrong.", kAtRestart},
+    {"Memory and disk", "leaf_stubs", on_off_or_checked(&C::leaf_stubs), "Whether rows are inserted without reading their pages, with the help of a summary in memory. `checked` reads them all the same, and stops the node if a summary is wrong.", kAtRestart},
     {"Memory and disk", "query_memory", size(&C::query_memory, 64 * kMiB), "All that clients' statements, plans and cursors may hold. 0 is a quarter of `cache_size`, and at least 1 GiB.", kAtRestart},
     {"Memory and disk", "log_buffer", size(&C::log_buffer, 4 * kMiB), "Recent log kept in memory.", kAtRestart},
     {"Memory and disk", "log_limit", size(&C::log_limit, 64 * kMiB), "The most log to keep on disk; writes are refused beyond it. 0 is what the disk allows.", kAtRestart},
