@@ -49,14 +49,26 @@ Each part was left out in turn, and the scenarios of `tests/simulation/gateway_t
 | A round trip, median | Up to 33 µs | 50 to 63 µs |
 
 A second set, under like load, was worse: 19.5, 16.5 and 17.3 µs for the gateway, 56 to 58 µs against 51 to 58 for the primary, and 75 µs against 25 to 31 for a round trip.
-Over half of the gateway's time is in the kernel, a quarter in OpenSSL, and a tenth in its own code. The goal of 15 µs is not shown, nor that the top rate falls by at most 5%.
+Over half of the gateway's time is in the kernel, a quarter in OpenSSL, and a tenth in its own code. 
+A third set ran when the other work had fallen to about half of the cores:
+
+| | Direct | Through the gateway |
+|---|---|---|
+| The gateway's processor time for a payment | | 13.6, 13.8, 13.9 µs |
+| The primary's | 51.0, 49.2, 48.6 µs | 50.8, 49.8, 52.0 µs |
+| Log for a payment | 973, 959, 953 bytes | 1,017, 1,018, 996 bytes |
+| Payments a second | 195,000, 246,000, 243,000 | 171,000, 158,000, 177,000 |
+| A round trip, median | 42, 39, 40 µs | 192, 188, 174 µs |
+
+So the goal of 15 µs is met there, and that of 0.1 ms for a round trip is missed. The likely cause is that idle processors must be woken, while a direct session polls.
+With only 64 clients the rate follows the round trip, so it does not show whether the primary's top rate falls by more than 5%. Its processor time rose by 2% on average.
 
 ## The pause
 
 With pools of eight and default settings, on that machine, once each: psycopg, JDBC with HikariCP, pgx and node-postgres lost no connection and had no commit in doubt. The slowest payer waited
 0.23 to 0.29 s in a switchover, 0.15 to 0.19 s in a crash, and 1.08 to 1.18 s in a freeze. One payment got `40001`.
 
-With 2,000 TLS sessions and 10,000 payments a second, no connection was lost and there was no error, but the pause was 3 to 4.5 s. It has not been measured on a quiet machine. These steps each moved the bottleneck:
+With 2,000 TLS sessions and 10,000 payments a second, no connection was lost and there was no error, but the pause was 3 to 4.5 s. These steps each moved the bottleneck:
 
 | Step | All 2,000 had resumed after |
 |---|---|
@@ -68,6 +80,8 @@ Two of these had one cause. Those who sleep on a `Mutex` are woken one at a time
 
 After all three, at 20,000 payments a second, the pauses were 4.0 s for a switchover, 1.1 s for a crash and 4.5 s for a freeze. Only in the crash had the new primary served 2,000 sessions before,
 so a guess is that the others paid for growing their heaps.
+
+With half of the cores free, at 40,000 a second, they were 1.44 s, 0.86 s and 2.18 s, once each. The goals are 0.3 s, 0.5 s and 1.5 s.
 
 What is left is the new primary's one thread that accepts connections and maps a stack for each, which took over 1 ms for each there. If that shows on a quiet machine too,
 the gateway should keep spare links open to the synchronous standbys.
