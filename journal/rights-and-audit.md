@@ -40,3 +40,13 @@ Commands must work without a primary, and a switchover must not wait for a sick 
 Sent earlier, a rollback's own entry would be rolled back. These entries are written as facts, which leave the catalog's version and so all plans alone.
 
 Operators' tokens are digests in a file, and not roles in the catalog, because `failover` is needed when no node can read the catalog.
+
+## Measured
+
+A policy `tenant = current_user` adds 5 to 9% to 300,000 lookups by key in a PL/pgSQL loop, on a busy machine. What the audit costs the rate of payments is not measured.
+
+Row estimates first used the planner's count, which takes the fuller of two nodes at each level. That was 35% high for rows of mixed lengths, and a thousand times for an index of long keys.
+They are now the mean, over 64 evenly spread paths, of the product of the nodes' sizes.
+
+The generator excuses two differences. PostgreSQL does not check rights for a subquery that it has optimised away, where Tideline refuses.
+And it overlooks `pg_write_all_data` when a grant gives one of the two rights that an upsert needs, where Tideline allows it.

@@ -51,6 +51,27 @@ Result<std::optional<Place>> place_of(const Tree& tree, unsigned level, Target t
   return place;
 }
 
+struct SampledEntry {
+  std::optional<Bytes> key;
+  double stands_for = 0;  // The entries of a tree whose nodes were all like those on its path.
+};
+
+Result<SampledEntry> descend(const Tree& tree, double share) {
+  unsigned level = 0;
+  while (TRY(find_node(tree, {}, level + 1)).latch) ++level;
+  double stands_for = 1;
+  for (Bytes key;; --level) {
+    const ReadNode found = TRY(find_node(tree, {key}, level));
+    if (!found.latch || found.node().count() == 0) return SampledEntry();
+    stands_for *= static_cast<double>(found.node().count());
+    share *= static_cast<double>(found.node().count());
+    const std::size_t index = std::min(static_cast<std::size_t>(share), found.node().count() - 1);
+    share -= static_cast<double>(index);
+    if (level == 0) return SampledEntry{Bytes(found.node().key(index)), stands_for};
+    key = index == 0 ? found.node().low() : found.node().key(index);
+  }
+}
+
 }  // namespace
 
 Result<double> count_entries(Database& database, TreeId id, KeyRange range) {
@@ -73,19 +94,15 @@ Result<double> count_entries(Database& database, TreeId id, KeyRange range) {
   }
 }
 
-Result<std::optional<Bytes>> sample_key(Database& database, TreeId id, double share) {
+Result<double> estimate_entries(Database& database, TreeId id, int paths) {
   const Tree tree(database.cache(), id);
-  unsigned level = 0;
-  while (TRY(find_node(tree, {}, level + 1)).latch) ++level;
-  for (Bytes key;; --level) {
-    const ReadNode found = TRY(find_node(tree, {key}, level));
-    if (!found.latch || found.node().count() == 0) return std::nullopt;
-    share *= static_cast<double>(found.node().count());
-    const std::size_t index = std::min(static_cast<std::size_t>(share), found.node().count() - 1);
-    share -= static_cast<double>(index);
-    if (level == 0) return Bytes(found.node().key(index));
-    key = index == 0 ? found.node().low() : found.node().key(index);
-  }
+  double sum = 0;
+  for (int path = 0; path < paths; ++path) sum += TRY(descend(tree, (path + 0.5) / paths)).stands_for;
+  return sum / paths;
+}
+
+Result<std::optional<Bytes>> sample_key(Database& database, TreeId id, double share) {
+  return TRY(descend(Tree(database.cache(), id), share)).key;
 }
 
 Result<std::optional<Bytes>> first_key(Database& database, TreeId id, KeyRange range) {

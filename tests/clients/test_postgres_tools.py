@@ -48,6 +48,7 @@ def test_psql_describes_a_schema_as_it_does_on_postgres(tools, lone_node, postgr
         without_owner = [[line.split("|")[:3] for line in lines] for lines in owned_by]
         assert without_owner[0] == without_owner[1]
     assert "Superuser" in psql(tools, ours, r"\du")
+    assert "pg_default" in psql(tools, ours, r"\l+")
     assert "UTF8" in psql(tools, ours, r"\l")
     assert psql(tools, ours, r"\dp") == psql(tools, postgres, r"\dp").replace("postgres", "tideline")
 

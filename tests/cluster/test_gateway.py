@@ -166,6 +166,25 @@ def test_a_chosen_role_moves_unless_it_has_been_taken_away(new_shard):
             clerk.execute("SELECT 1")
 
 
+def test_a_session_keeps_its_role_and_its_policies(new_shard):
+    shard, conninfo = up(new_shard, settings=[STEADY])
+    sql(
+        conninfo,
+        "CREATE ROLE tenant; CREATE TABLE t (who text); INSERT INTO t VALUES ('tenant'), ('other');"
+        "GRANT SELECT ON t TO tenant; ALTER TABLE t ENABLE ROW LEVEL SECURITY;"
+        "CREATE POLICY own ON t USING (who = current_user);"
+        "CREATE USER app PASSWORD 'dummy' BYPASSRLS IN ROLE tenant",
+    )
+    seen = "SELECT string_agg(who, ',' ORDER BY who) FROM t"
+    with session(conninfo, user="app", password="dummy") as app:
+        app.execute(f"PREPARE seen AS {seen}; SET ROLE tenant")
+        for fault in (crash, switch_over):
+            fault(shard)
+            assert one(app, "EXECUTE seen") == one(app, seen) == "tenant"
+        app.execute("RESET ROLE")
+        assert one(app, "EXECUTE seen") == "other,tenant"
+
+
 def test_an_open_transaction_gets_a_certain_40001(new_shard):
     shard, conninfo = up(new_shard, settings=[STEADY])
     sql(conninfo, "CREATE TABLE t (a int)")

@@ -6,6 +6,31 @@ from peers import Pair, Statement, Tally
 from rights import CATALOGS, CLEAN_UP, PASSING, ROLES, SCHEMA, USERS, Rights
 from test_differential import SEEDS
 
+FAILURE = "SELECT 1 / 0"
+
+
+def writes_all_data(postgres, who, upsert):
+    """PostgreSQL overlooks pg_write_all_data if a grant gives one of the two rights that an upsert needs."""
+    read = ["id", *(["n"] if ".n" in upsert else []), *(["tenant", "n", "note"] if "*" in upsert else [])]
+    holds = f"""SELECT FROM pg_roles WHERE pg_has_role('{who}', oid, 'set')
+        AND pg_has_role(oid, 'pg_write_all_data', 'usage')
+        AND (SELECT bool_and(has_column_privilege(oid, '{upsert.split()[2]}', c, 'select'))
+             FROM unnest(ARRAY{read}) c)"""
+    return bool(postgres.run(holds).rows)
+
+
+def may_skip_a_check(postgres, text, answer):
+    """PostgreSQL does not check the rights for a subquery that it has optimised away."""
+    true_or_subquery = """SELECT FROM pg_policies a JOIN pg_policies b USING (tablename, permissive)
+        WHERE permissive = 'PERMISSIVE' AND a.qual = 'true' AND b.qual ~ 'FROM s.[ab] '"""
+    if "s.barrier" in text and answer.tag == b"SELECT 0":
+        return True
+    return (
+        text.startswith(("SELECT", "WITH"))
+        and answer.state == "00000"
+        and bool(postgres.run(true_or_subquery).rows)
+    )
+
 
 def play(rng, admin, servers, tally):
     source, history = Rights(rng), []
@@ -19,6 +44,7 @@ def play(rng, admin, servers, tally):
         if {ours.state, theirs.state} in (
             {"42501", "42P17"},
             {"42501", "42704"},
+            {"42501", "42710"},
             {"42501", "42601"},
             {"42704", "42601"},
         ):
@@ -28,24 +54,33 @@ def play(rng, admin, servers, tally):
         # PostgreSQL lets anyone give a function to the role that owns it already.
         if "FUNCTION s.total OWNER" in text and (ours.state, theirs.state) == ("42501", "00000"):
             return
+        refused = [each.message.startswith("permission denied for table") for each in (ours, theirs)]
+        if refused == [False, True] and "DO UPDATE" in text and writes_all_data(admin.theirs, who, text):
+            pair.ours.run(FAILURE)
+            return
+        if refused == [True, False] and may_skip_a_check(admin.theirs, text, theirs):
+            pair.theirs.run(FAILURE)
+            return
         same = tally.record(f"{who}: {text}", ours, theirs)
         assert same, "\n".join([*history, *tally.differences, *tally.refusals])
 
     for text in SCHEMA:
         check(admin, "admin", text)
     users = {name: Pair(*(f"{each} user={name} password=secret" for each in servers)) for name in USERS}
-    for _ in range(40):
-        check(admin, "admin", source.change())
-    for _ in range(60):
-        check(admin, "admin", source.change())
-        for name in rng.choices(USERS, k=8):
-            for text in source.step():
-                check(users[name], name, text)
-    for text in CATALOGS:
-        check(admin, "admin", text)
-    for pair in users.values():
-        pair.ours.connection.finish()
-        pair.theirs.connection.finish()
+    try:
+        for _ in range(40):
+            check(admin, "admin", source.change())
+        for _ in range(60):
+            check(admin, "admin", source.change())
+            for name in rng.choices(USERS, k=8):
+                for text in source.step():
+                    check(users[name], name, text)
+        for text in CATALOGS:
+            check(admin, "admin", text)
+    finally:  # An open transaction would hold up the clean-up.
+        for pair in users.values():
+            pair.ours.connection.finish()
+            pair.theirs.connection.finish()
 
 
 def forget(peer):

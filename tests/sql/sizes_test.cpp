@@ -29,6 +29,15 @@ TEST_F(SizesTest, FollowWhatIsStored) {
           {"SELECT pg_database_size('other')", "3D000"}});
 }
 
+TEST_F(SizesTest, RowsAreEstimatedWhateverTheirLengths) {
+  given(
+      "CREATE TABLE t (k text PRIMARY KEY, s text); CREATE INDEX ON t (s);"
+      "INSERT INTO t SELECT md5(i::text), repeat('x', ((i % 100 / 100.0) ^ 4 * 1500)::int) "
+      "FROM generate_series(1, 20000) i");
+  expect(
+      {{"SELECT reltuples BETWEEN 16000 AND 24000 FROM pg_class WHERE relname IN ('t', 't_s_idx')", "t;t"}});
+}
+
 TEST_F(SizesTest, ArePrintedAsInPostgres) {
   expect({{"SELECT pg_size_pretty(n) FROM unnest('{10239, 10240, 10485247, 10485248, -10752}'::int8[]) n",
            "10239 bytes;10 kB;10239 kB;10 MB;-11 kB"},
@@ -37,7 +46,9 @@ TEST_F(SizesTest, ArePrintedAsInPostgres) {
 
 TEST_F(SizesTest, RefusalsNameWhatIsMissing) {
   given("PREPARE q AS SELECT 1");
-  expect({{"EXPLAIN EXECUTE q", "0A000"}, {"SELECT pgp_sym_encrypt('a', 'b')", "0A000"}});
+  EXPECT_EQ(sql("EXPLAIN EXECUTE q"), "0A000");
+  EXPECT_EQ(sql.error.message, "EXPLAIN of EXECUTE is not supported");
+  expect({{"SELECT pgp_sym_encrypt('a', 'b')", "0A000"}});
   EXPECT_THAT(sql("EXPLAIN ANALYZE SELECT pg_sleep(0.02)"),
               testing::ContainsRegex("actual time=[1-9][0-9]+\\."));
 }

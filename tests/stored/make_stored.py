@@ -109,7 +109,7 @@ QUERIES = [
     "SELECT subname, subenabled, subpublications FROM pg_subscription",
     "SELECT slot_name FROM pg_replication_slots",
     "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f'",
-    "SELECT rolname FROM pg_roles WHERE rolname <> 'pg_database_owner' ORDER BY rolname",
+    "SELECT rolname FROM pg_roles WHERE rolname !~ '^pg_' ORDER BY rolname",
 ]
 
 

@@ -1,6 +1,7 @@
 """What earlier versions stored still opens, rewinds and restores. See make_stored.py."""
 
 import json
+import re
 
 import pytest
 from harness import tideline
@@ -10,6 +11,8 @@ from stored_shards import STORED, made_up_secrets, start_on, unpack
 pytestmark = pytest.mark.parametrize(
     "archive", sorted(STORED.glob("version-*.tar.xz")), ids=lambda path: path.name
 )
+# Built-in roles are not stored, and these were not listed then.
+NEWER_ROLES = r"pg_(database_owner|monitor|read_all_(settings|stats)|signal_backend|stat_scan_tables)\n"
 
 
 @pytest.fixture
@@ -19,9 +22,8 @@ def stored(archive, folder):
 
 def check(conninfo, stored, moment):
     expected = json.loads((stored / "expected.json").read_text())[moment]
-    # A built-in role is not stored, and this one was not listed then.
     found = answers(conninfo, list(expected))
-    assert {query: rows.replace("pg_database_owner\n", "") for query, rows in found.items()} == expected
+    assert {query: re.sub(NEWER_ROLES, "", rows) for query, rows in found.items()} == expected
 
 
 def test_the_nodes_recover_and_the_diverged_one_rewinds(stored, folder, new_shard):

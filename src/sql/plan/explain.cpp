@@ -214,7 +214,7 @@ class Explain final : public Operator {
 
 PlannedStatement plan_explain(Planning planning, const PgQuery__ExplainStmt& explain) {
   const Options options(NODES(explain, options));
-  if (!is_plannable(*explain.query))
+  if (!is_plannable(*explain.query) && !NODE_IS(*explain.query, SELECT_STMT))
     throw unsupported(fmt::format("EXPLAIN of {}", node_name(*explain.query)));
   Execution& execution = planning.execution;
   execution.is_explained = true;

@@ -16,7 +16,6 @@ constexpr auto kEmptyViews = std::to_array<EmptyView>({
     {3381, "pg_statistic_ext",
      "oid: oid stxrelid stxnamespace stxowner name: stxname int2: stxstattarget _char: stxkind"},
     {3541, "pg_range", "oid: rngtypid rngsubtype rngmultitypid rngcollation rngsubopc"},
-    {1213, "pg_tablespace", "oid: oid spcowner name: spcname _text: spcacl spcoptions"},
     {3118, "pg_foreign_table", "oid: ftrelid ftserver _text: ftoptions"},
     {2328, "pg_foreign_data_wrapper",
      "oid: oid fdwowner fdwhandler fdwvalidator name: fdwname _text: fdwacl fdwoptions"},

@@ -96,26 +96,13 @@ std::uint64_t pages_of(const ListedRelation& relation, Runtime& runtime) {
 }
 
 std::optional<double> estimate_rows(const ListedRelation& relation, Runtime& runtime) {
-  // One path down a large tree can be wrong by a factor. The errors of several mostly cancel.
-  constexpr double kFewRows = 100;
-  constexpr int kSlices = 16;
-  const std::optional<TreeId> tree = tree_with_rows(relation);
+  constexpr int kPaths = 64;
+  // An index of every row has its table's, as in PostgreSQL.
+  std::optional<TreeId> tree = tree_with_rows(relation);
   if (!tree) return std::nullopt;
-  txn::Database& database = runtime.services.database;
-  const auto count = [&]() -> Result<double> {
-    if (const double whole = TRY(txn::count_entries(database, *tree, {})); whole < kFewRows) return whole;
-    double rows = 0;
-    Bytes from;
-    for (int slice = 1; slice < kSlices; ++slice) {
-      std::optional<Bytes> until = TRY(txn::sample_key(database, *tree, 1.0 * slice / kSlices));
-      if (!until || *until <= from) continue;
-      rows += TRY(txn::count_entries(database, *tree, {from, *until}));
-      from = std::move(*until);
-    }
-    return rows + TRY(txn::count_entries(database, *tree, {from}));
-  };
+  if (relation.index != nullptr && !relation.index->predicate) tree = relation.table->tree;
   // A listing must not fail for one table that is damaged, or has just been dropped.
-  const Result<double> rows = count();
+  const Result<double> rows = txn::estimate_entries(runtime.services.database, *tree, kPaths);
   return rows ? std::optional(std::round(*rows)) : std::nullopt;
 }
 

@@ -80,6 +80,15 @@ SystemView pg_stat_bgwriter() {
       .build();
 }
 
+// Exporters fail without it. A node's own metrics describe its archive.
+SystemView pg_stat_archiver() {
+  return ViewBuilder<NodeFigures>(12106, "pg_stat_archiver", node_figures)
+      .columns({"archived_count", "failed_count"}, kInt8, Value())
+      .columns({"last_archived_wal", "last_failed_wal"}, kText, Value())
+      .columns({"last_archived_time", "last_failed_time", "stats_reset"}, kTimestampTz, Value())
+      .build();
+}
+
 bool reads_all_statistics(const Reader& reader) {
   return reader.environment.session().role(reader.catalog).acts_for(kReadAllStatsRole);
 }
@@ -120,8 +129,8 @@ SystemView pg_stat_replication() {
 void add_statistics_views(std::vector<SystemView>& views) {
   views.push_back(table_statistics(12100, "pg_stat_user_tables"));
   views.push_back(table_statistics(12101, "pg_stat_all_tables"));
-  for (const auto view :
-       {pg_stat_database, pg_stat_database_conflicts, pg_stat_bgwriter, pg_stat_replication})
+  for (const auto view : {pg_stat_database, pg_stat_database_conflicts, pg_stat_bgwriter, pg_stat_archiver,
+                          pg_stat_replication})
     views.push_back(view());
 }
 

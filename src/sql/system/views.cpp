@@ -27,6 +27,21 @@ SystemView pg_namespace() {
 
 bool is_built_in_locale(const Reader& reader) { return reader.catalog.casing != Casing::kAscii; }
 
+constexpr Oid kDefaultTablespaceOid = 1663;
+
+SystemView pg_tablespace() {
+  const auto only = [](const Catalog& catalog, Environment&) {
+    return std::vector{Object{
+        .oid = kDefaultTablespaceOid, .name = "pg_default", .owner = listing_of(catalog).system_owner}};
+  };
+  return ViewBuilder<Object>(1213, "pg_tablespace", only)
+      .column("oid", kOid, &Object::oid)
+      .column("spcname", kName, &Object::name)
+      .column("spcowner", kOid, &Object::owner)
+      .columns({"spcacl", "spcoptions"}, array_of(kText), Value())
+      .build();
+}
+
 SystemView pg_database() {
   const auto of_built_in_locale = [](std::string_view text) {
     return [text](const Object&, const Reader& reader) {
@@ -52,7 +67,8 @@ SystemView pg_database() {
               [](const Object&, const Reader& reader) { return is_built_in_locale(reader) ? 'b' : 'c'; })
       .column("datistemplate", kBool, false)
       .column("datallowconn", kBool, true)
-      .columns({"datfrozenxid", "datminmxid", "dattablespace"}, kOid, 0)
+      .columns({"datfrozenxid", "datminmxid"}, kOid, 0)
+      .column("dattablespace", kOid, kDefaultTablespaceOid)
       .column("datconnlimit", kInt4, -1)
       .columns({"datcollate", "datctype"}, kText, "C")
       .column("datlocale", kText, of_built_in_locale("C.UTF-8"))
@@ -102,6 +118,7 @@ std::span<const SystemView> system_views() {
     add_activity_view(all);
     add_statistics_views(all);
     all.push_back(pg_stat_statements());
+    all.push_back(pg_tablespace());
     add_empty_views(all);
     add_information_schema(all);
     return all;
