@@ -5,6 +5,9 @@
 **Finding.** With 16 KiB for each record, one run at full size took 4.8 KB and 0.16 transfers on the primary, and 4.5 KB on a standby. But it ended with 44 GB.
 So the budget is 14.5 KiB, where the model gives about 6.5 KB in 41 GB. **The goal is missed, and copying cannot reach it.**
 
+That budget has not run at full size. With 500,000 accounts at 10,000 a second, on a crowded machine, `bench/values.py` counted 5.7 KB against 10.4 before, in one run each.
+The files then took 4.3 GB against 3.5. Most of that difference lay in the bin, since that run had begun with a burst of 80,000 a second.
+
 ## The roofline
 
 Receipts are replaced at random, so they die at one rate whatever their age, and no order of collection beats the oldest first. A file that is collected with the share *u* alive costs
