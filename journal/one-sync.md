@@ -51,5 +51,13 @@ Three nodes on one disk of a crowded machine, without receipts. One build was sw
 | One client's median, ms | 2.05; 1.89 | 1.35; 1.55 |
 | 32 clients, payments a second | 7,261; 8,398 | 7,582; 10,441 |
 
+On a quiet machine, 0.6.0 and 07fb6469 ran in turn, also for 3 s. **One client gained about a sixth in two runs of three, and 32 clients nothing beyond the spread.** The prototype had gained a fifth there.
+We did not count how often marks waited there, and did not run 0.5.0.
+
+| | 0.6.0 | 07fb6469 |
+|---|--:|--:|
+| One client's median, ms | 0.93; 0.93; 0.87 | 0.96; 0.76; 0.73 |
+| 32 clients, payments a second | 15,327; 18,015; 16,695 | 16,852; 18,092; 17,486 |
+
 A simulated power cut with a lost disk and a damaged tail is `Marks.ALostDiskAndADamagedTailLoseNoWriteInSilence`. It fails if two flushes may save a write.
 A single node still takes three syncs: the log, its header and the mark outside its folder.

@@ -48,6 +48,26 @@ Those are two single profiles, with other changes between them.
 
 **We had expected far more from the copies.** A prototype on a Xeon had gained 4.5 ±4 µs by sending from the ring. On this processor it is a tenth of that.
 
+## Against 0.6.0
+
+**Both aims are missed: the top rate is about 1.1 times 0.6.0's, and a payment at peak takes 0.8 of its processor time.** The rates overlap.
+07fb6469 has the release's other changes too. Most of the primary's gain is probably that of inserts that read no leaf, since its reads fell from 1.8 a payment to under 0.1.
+
+The two ran in turn on a quiet 32-core EPYC whose memory had been touched. The shard and load were those of `bench/rig.py drill --on-disk none`, for 6 s flat out and 6 s at 40,000 a second.
+There was no backup or failover. Every node's books were right, and their pages equal.
+
+| | 0.6.0 | 07fb6469 |
+|---|--:|--:|
+| Top rate | 62,127; 65,174; 71,760 | 66,262; 73,311; 74,424 |
+| Five nodes' µs a payment, flat out | 361; 360; 347 | 342; 324; 328 |
+| The same at 40,000 | 406; 404; 372 | 359; 327; 312 |
+| The primary's part of that | 170; 176; 166 | 152; 143; 140 |
+| A synchronous standby's | 58; 55; 51 | 49; 46; 42 |
+| The archiver's | 81; 76; 65 | 71; 55; 53 |
+| p99 at 40,000, ms | 8.2; 7.3; 7.3 | 9.4; 7.6; 7.6 |
+
+Flat out, 19 of the 64 sessions wait for a standby, 12 for the local flush and 11 for a worker, and 7 run.
+
 ## Not built
 
 | Idea | Share that it could save | Why not yet |
