@@ -49,11 +49,17 @@ Result<> check_tokens_fit_a_header(const Config& config) {
   constexpr std::size_t kLongestToken = 8000;
   const std::regex altered(R"([\x00\r]|\n.*\n|[ \t](\n|$)|%[[:xdigit:]]{2}|%u[[:xdigit:]]{4})");
   for (const Secret* token : {&config.admin_token, &config.monitor_token}) {
-    if (token->value.size() <= kLongestToken && !std::regex_search(token->value, altered)) continue;
+    // The short tail of one token that was wrapped must not become a token of its own.
+    constexpr std::size_t kShortestOfTwo = 32;
+    const std::size_t first = token->value.find('\n');
+    const bool is_wrapped =
+        first != std::string::npos && std::min(first, token->value.size() - first - 1) < kShortestOfTwo;
+    if (token->value.size() <= kLongestToken && !is_wrapped && !std::regex_search(token->value, altered))
+      continue;
     return fail(ErrorCode::kInvalid,
-                "nobody can send the token in {}. It must be one short line, or two during a change, without "
-                "a final blank or an escape "
-                "such as %20; `openssl rand -hex 32` makes one",
+                "nobody can send the token in {}. It must be one short line, or during a change two of "
+                "32 characters or more, without a final blank or an escape such as %20; `openssl rand -hex "
+                "32` makes one",
                 token->file.string());
   }
   return {};

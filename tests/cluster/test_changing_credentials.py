@@ -72,6 +72,22 @@ def test_a_member_of_etcd_shows_only_certificates_that_its_node_took(machines):
     assert takes_reload(machines, "n3")
 
 
+def test_both_lines_of_a_token_file_count(machines):
+    installed, kept = machines.home / "n1/etc/secrets/admin_token", machines.kit / "secrets/admin_token"
+    old, new = kept.read_text().strip(), secrets.token_hex(32)
+    installed.write_text(f"{old}\n{new}\n")
+    assert takes_reload(machines, "n1")
+    for token, counts in ((old, True), (new, True), (secrets.token_hex(32), False)):
+        kept.write_text(token)
+        [n1] = [
+            n
+            for n in json.loads(machines.run("status", "--json", check=False).stdout)["nodes"]
+            if n["name"] == "n1"
+        ]
+        assert (n1["state"] in ("primary", "standby")) == counts
+    kept.write_text(old)
+
+
 def test_a_new_monitor_token_does_not_fail_a_proxys_health_checks(machines):
     (machines.home / "n1/etc/secrets/monitor_token").write_text(secrets.token_hex(16))
     for _ in range(2):
