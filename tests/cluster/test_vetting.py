@@ -31,14 +31,9 @@ def write_pages(shard, node):
 
 
 def await_clean_up(shard):
-    """It is over once two checkpoints have found the same end."""
-
-    def is_idle():
-        before = shard.saved()
-        shard.run("backup", "create", "--checkpoint-spread", "1s")
-        return shard.saved() == before
-
-    eventually("nothing more is logged", is_idle)
+    """No command may pace this, since each adds to the audit trail, and so to the log."""
+    seen = []
+    eventually("clean-up is over", lambda: seen.append(shard.saved()) or seen[-200:] == [seen[-1]] * 200)
 
 
 def lose_a_write_without_trace(shard, *nodes):
