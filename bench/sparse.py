@@ -2,7 +2,7 @@
 """What a start, a failover and a rewind read on a sparse shard of 2 TiB, and how long they take.
 
 Real rows lie scattered among holes, and every page has a version. Each node takes a 500th of `--gib` on
-disk, and three times its rows. It needs the program `tree_ballast`, which is built on request.
+disk, and 4 MiB for each run of rows. It needs the program `tree_ballast`, which is built on request.
 With `--edits-gb` it needs `pages_edit_ballast` too, and twice that much more disk for each node.
 """
 
