@@ -59,6 +59,7 @@ A disk that [confirms a write and drops it](bugs/pack-was-not-read-back.md), jus
 | **Both** | 5% | Two short drops in one column of one pack |
 
 With a chance of one in a million for each block, the first loses a value in one pack of 60 if the drop comes late, and the last in one of two million whenever it comes.
+The samples have since become [larger and twice as many](bugs/samples-missed-whole-writes.md), so both now cost about 8%.
 A pack of under 8 MiB is still read whole, since a parity would be an eighth of it.
 
 ## What failed, or was not built

@@ -468,6 +468,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A value that was saved after a rollback could not be read on any node](pack-index-outlived-its-cut.md)
 - [A pack that was put back after a rollback had later values deleted](pack-put-back-after-rollback.md)
 - [The collector deleted files whose pack the disk had dropped](pack-was-not-read-back.md)
+- [A pack's samples missed whole writes](samples-missed-whole-writes.md)
 - [A page that was lost with all its notes was built on](page-lost-with-all-its-notes.md)
 - [Pages outgrew a paused standby's disk](pages-outgrew-a-standby.md)
 - [A statement that waited for a migration kept the old types](parse-took-no-locks.md)

@@ -7,6 +7,7 @@
 #include "log/kept/choice.h"
 #include "log/kept/heat.h"
 #include "log/kept/pack.h"
+#include "runtime/device.h"
 #include "runtime/fault.h"
 #include "support/sync_watch.h"
 
@@ -256,6 +257,19 @@ TEST(Pack, IsNotFinishedIfTheDiskDroppedAWrite) {
   }
 }
 
+// Most blocks of such a pack hold what a fresh file reads as.
+TEST(Pack, NorIfItsValuesAreZeros) {
+  constexpr std::uint64_t kRecords = 1250;
+  constexpr std::uint64_t kIndexBytes = 12 * kDirectAlignment;
+  const ScratchDir dir;
+  const auto open = [&] { return must(File::open(dir.path() / "pack", {.create = true})); };
+  PackWriter writer(open(), 5, kRecords);
+  for (std::uint64_t number = 1; number <= kRecords; ++number)
+    must(writer.add(Lsn(number * 8192), Bytes(bytes_of(number)).append(8192 - sizeof(number), '\0')));
+  const ArmedFault drop("file.sync", [&] { return open().write_at(kIndexBytes, Bytes(2 * kMiB, '\0')); });
+  EXPECT_TRUE(fails_with(writer.finish(), ErrorCode::kIo));
+}
+
 // One pack with a parity, in place of the segments that held its records.
 struct LargePack : Kept {
   static constexpr std::size_t kValues = 1500;
@@ -325,8 +339,17 @@ TEST_F(LargePack, IsNotFinishedIfTheDiskDroppedAWholeWriteOrAnyOfItsIndexOrParit
     EXPECT_TRUE(fails_with(write_pack({{block, 4096}}), ErrorCode::kIo));
 }
 
+// Two of those in one column would be too much for the parity.
+TEST_F(LargePack, NorIfItDroppedOneOfTheShortWritesOfABadSpell) {
+  constexpr std::size_t kWriteBytes = Device::kBadSpellWindowBytes / 2;
+  for (std::uint64_t at = 3 * kMiB; at < 3 * kMiB + 2 * kWriteBytes; at += kWriteBytes)
+    EXPECT_TRUE(fails_with(write_pack({{kIndexBytes + at, kWriteBytes}}), ErrorCode::kIo)) << at;
+}
+
 TEST_F(LargePack, LosesNothingToADropThatTheSamplesMiss) {
-  must(write_pack({{kIndexBytes, 8192}, {kIndexBytes + 5 * kMiB + 256 * kKiB, 200 * kKiB}}));
+  must(write_pack({{kIndexBytes, 8192},
+                   {kIndexBytes + 5 * kMiB + 256 * kKiB, 100 * kKiB},
+                   {kIndexBytes + 5 * kMiB + 384 * kKiB, 100 * kKiB}}));
   install();
   EXPECT_EQ(count_right(), kValues);
 }
@@ -335,9 +358,10 @@ TEST_F(LargePack, LosesNothingToLaterDamageOfUpToAMegabyte) {
   must(write_pack({}));
   const Path path = install();
   const Bytes whole = must(read_file(path));
-  // Across two rows, and in the last one, which is short.
-  for (const auto& [offset, size] :
-       {std::pair(kIndexBytes + 700 * kKiB, kMiB), {pack.bytes - kMiB - 12288, 12288}}) {
+  // Across two rows; in the last one, which is short; and from there into the parity.
+  for (const auto& [offset, size] : {std::pair(kIndexBytes + 700 * kKiB, kMiB),
+                                     {pack.bytes - kMiB - 12288, 12288},
+                                     {pack.bytes - kMiB - 12288, kMiB}}) {
     const File file = must(File::open(path, {.write = true}));
     must(file.write_at(offset, Bytes(size, '\0')));
     must(file.sync());

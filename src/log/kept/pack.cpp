@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "runtime/bad_sectors.h"
+#include "runtime/device.h"
 
 namespace tideline {
 namespace {
@@ -16,7 +17,9 @@ constexpr std::size_t kCopies = 2;  // Or one bad sector would cost thousands of
 constexpr std::size_t kCachedRoots = 32768;
 constexpr std::size_t kCachedLeaves = 4093;
 constexpr std::size_t kRowBytes = kMiB;  // No write is longer, so the parity makes up for any one.
-constexpr std::size_t kSampledBytes = 256 * kKiB;
+// No write of a full row is shorter, so each has a sample. Two that lacked one might share their columns.
+constexpr std::size_t kSampledBytes = Device::kBadSpellWindowBytes / 2;
+static_assert(kRowBytes % kSampledBytes == 0);
 
 // No CRC: a block of sealed data has the same one whatever it holds.
 std::size_t hash_of(ByteView bytes) { return std::hash<ByteView>()(bytes); }
@@ -77,10 +80,14 @@ Result<> PackWriter::flush() {
 
 void PackWriter::add_to_parity(ByteView row) {
   xor_into(parity_.span(), row);
-  // The last block of each stretch, so that a write that was cut short shows too.
+  // The end of each stretch, so that a write that was cut short shows too. A value's bytes may be what the
+  // file held anyway, as zeros are. So the sample reaches back to a record's checksum, which comes first.
   for (std::size_t at = 0; at < row.size(); at += kSampledBytes) {
-    const std::size_t block = std::min(at + kSampledBytes, row.size()) - kBlockBytes;
-    samples_.emplace_back(offset_ + block, kBlockBytes, hash_of(row.substr(block, kBlockBytes)));
+    const std::uint64_t end = offset_ + std::min(at + kSampledBytes, row.size());
+    const auto after =
+        std::ranges::upper_bound(entries_, end - sizeof(std::uint32_t), {}, &PackEntry::offset);
+    const std::uint64_t begin = std::max(offset_ + at, std::prev(after)->offset / kBlockBytes * kBlockBytes);
+    samples_.emplace_back(begin, end - begin, hash_of(row.substr(begin - offset_, end - begin)));
   }
 }
 
@@ -88,7 +95,11 @@ Result<> PackWriter::put_parity() {
   takes_records_ = false;
   if (offset_ - records_start_ < kLeastBytesWithParity) return {};
   to_check_ = std::move(samples_);
-  return put(view_of(parity_.span()).substr(0, kRowBytes));
+  // Its columns go on from the last row's, so no damage of up to a row meets the same one in both.
+  const ByteView parity = view_of(parity_.span()).substr(0, kRowBytes);
+  const std::size_t column = (offset_ - records_start_) % kRowBytes;
+  TRY(put(parity.substr(column)));
+  return put(parity.substr(0, column));
 }
 
 // The pack is about to become the only copy, and a disk may confirm a write that it drops. What the samples
@@ -184,18 +195,15 @@ Result<Bytes> rebuild_from_parity(const File& pack, std::uint64_t number, std::u
   const AlignedBuffer other(kBlockBytes, AlignedBuffer::Pages::kSmall);
   const ByteSpan block = other.span().first(kBlockBytes);
   for (std::uint64_t lost = first; lost < offset + size; lost += kBlockBytes) {
-    const auto add = [&](std::uint64_t place) -> Result<> {
-      TRY(read_past_bad_blocks(pack, place, block));
-      xor_into(ByteSpan(rebuilt).subspan(lost - first, kBlockBytes), view_of(block));
-      return {};
-    };
     const std::uint64_t column = (lost - start) % kRowBytes;
-    TRY(add(end + column));
-    for (std::uint64_t place = start + column; place < end; place += kRowBytes) {
-      if (place != lost) TRY(add(place));
+    for (std::uint64_t place = start + column; place < end + kRowBytes; place += kRowBytes) {
+      TRY(read_past_bad_blocks(pack, place, block));
+      if (place == lost) {
+        stored += view_of(block);
+      } else {
+        xor_into(ByteSpan(rebuilt).subspan(lost - first, kBlockBytes), view_of(block));
+      }
     }
-    TRY(read_past_bad_blocks(pack, lost, block));
-    stored += view_of(block);
   }
   // A block that is intact may share its column with a damaged one.
   const std::size_t blocks = stored.size() / kBlockBytes;

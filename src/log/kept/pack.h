@@ -3,7 +3,8 @@
 //   pack  = root, root again, each leaf twice, records, and if those are many a parity
 //   root  = a block with an entry for each leaf, which names the leaf's last record
 //   leaf  = a block with an entry for each of its records
-//   parity = from the next block on, the XOR of the records' rows, which are 1 MiB each
+//   parity = from the next block on, the XOR of the records' rows, which are 1 MiB each. It begins
+//            with the column after the last row's end
 //
 // The records are unchanged, so their own checksums vouch for them, and a wrong index can only lose one.
 #pragma once
