@@ -28,10 +28,6 @@ struct Skipped {
   AlignedBuffer buffer{kBytes, AlignedBuffer::Pages::kSmall};
 };
 
-struct Tearing {
-  bool allowed = false;
-};
-
 // Growth is by an eighth, so that small nodes stay small and large ones allocate rarely. One step takes
 // at most a sixteenth of a small disk's reserve, since the rest of that is for deleting data.
 std::uint64_t with_slack(std::uint64_t page_count, std::uint64_t disk_bytes) {
@@ -227,13 +223,11 @@ Result<> PageFiles::write(std::span<const PageBuffer> pages) {
     std::ranges::copy(pages.subspan(first, end - first), std::back_inserter(filled));
   }
   TRY(write_in_place(filled));
-  if (must_not_tear && !task_local<Tearing>().allowed) sync_places(filled);
+  if (must_not_tear) sync_places(filled);
   TRY(fault_point("pages.before_versions"));
   for (const auto [id, page] : filled) TRY(positions_->record_written(id, page_position(page)));
   return {};
 }
-
-void PageFiles::let_this_task_tear() { task_local<Tearing>().allowed = true; }
 
 Result<> PageFiles::write_in_place(std::span<const PageBuffer> pages) {
   Result<> written = transfer(pages, true);

@@ -43,8 +43,6 @@ class PageFiles {
   [[nodiscard]] Result<> read_as_stored(std::span<const PageBuffer> pages);
   // Vacant and blank pages become holes.
   [[nodiscard]] Result<> write(std::span<const PageBuffer> pages);
-  // For the rest of this task's life: a crash would have its pages copied again, so its writes may tear.
-  static void let_this_task_tear();
   // Takes disk space for all pages below `page_count`, unless they are absent.
   enum class Growth : bool { kAllocated, kSparse };
   [[nodiscard]] Result<> grow(std::uint64_t page_count, Growth growth = Growth::kAllocated);

@@ -56,7 +56,6 @@ class GapFill {
     lock.unlock();
     std::atomic<bool> failed = false;
     return parallel_for("gap-filler", kThreads, kThreads, [&](std::size_t) -> Result<> {
-      if (!fault_point("gap.syncs")) PageFiles::let_this_task_tear();
       const AlignedBuffer buffer(kBatchPages * kPageBytes);
       while (!failed) {
         const std::vector<PageId> pages = next_batch(pass);
