@@ -61,8 +61,17 @@ Their latency counts from when a read was due. 0.6.0 was not run in turn: its fi
 |---|---|--:|--:|--:|--:|
 | Standbys, confirmed by the primary | In memory | 0.94; 0.97 | 13.4; 10.9 | 3,526; 2,237 | 6.5; 116 and 6.5; 31 |
 | The same | On the disk | 0.37 | 34.5 | 10,730 | 2,660; 43 |
+| **The primary** | In memory | 0.64; 1.13 | 5.4; 5.5 | 48; 111 | 10; 136 and 25; 95 |
+| The same | On the disk | 0.84 | 18.4 | 2,670 | 9; 75 |
+| The same, with no sync for each batch | On the disk | 0.30 | 12.7 | 31 | 11; 108 |
 
-A standby's usual p99 was 4 to 5 ms. The payers kept their rate, all answers were right, and all nodes' pages were equal afterwards. On the disk they had a backlog from when that node led.
+A standby's usual p99 was 4 to 5 ms in the first two rows, and 9 to 19 ms in the others, which ran on a busier host. The payers kept their rate, and every read was right. In the second row they had a backlog from when that node led.
+Books and pages were checked afterwards, and agreed, except in the last two rows, which left that out. The step to the third row also put the collector of kept log off, and raised the urgency of the values' writes.
+
+**So the node answers in about a second, but its readers and the payers miss twice their usual p99, and it is whole little sooner than before.** The fill is not paced, and the primary sends all of it.
+
+The last row is the commit "Try filling a gap without a sync for each batch", which is reverted. A crash has the fill's pages copied again, so they may tear. But a page that was listed only for want of an exact version
+might not be listed again, and no simulation has run with it.
 
 ## Wrong guesses
 
