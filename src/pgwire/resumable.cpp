@@ -97,10 +97,14 @@ Place Resumable::place_in_request() const {
   return place;
 }
 
-// A request that has shown nothing and done nothing lasting can simply be sent again.
+bool Resumable::can_repeat_request() const {
+  if (has_shown_ || is_partly_done_ || link_.replies().bytes().size() > earlier_reply_bytes_) return false;
+  // A COMMIT that is under way has ended its block. Sent again, it might find no portal, and end nothing.
+  return boundary_.open != OpenWork::kBlock || movable_->open_work() != OpenWork::kPipeline;
+}
+
 Place Resumable::place() const {
-  if (in_request_ && (has_shown_ || is_partly_done_ || link_.replies().bytes().size() > earlier_reply_bytes_))
-    return place_in_request();
+  if (in_request_ && !can_repeat_request()) return place_in_request();
   Place place = boundary_;
   if (place.tie == sql::Tie::kNone) place.tie = tie();
   return place;

@@ -55,6 +55,8 @@ class Resumable final : public sql::Relay {
   Result<> before_lasting_effect(sql::Tie gained) override;
 
  private:
+  // Whether the present request has shown nothing and done nothing lasting.
+  [[nodiscard]] bool can_repeat_request() const;
   [[nodiscard]] Place place() const;
   [[nodiscard]] Place place_in_request() const;
   // False if it does not fit.

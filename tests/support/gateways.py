@@ -124,6 +124,9 @@ REPLIES, WELCOME = 0, 5
 
 class _Cutting(socketserver.BaseRequestHandler):
     def handle(self):
+        self.server.links.append(self.request)
+        if not self.server.takes_links:
+            return
         with socket.create_connection(self.server.target) as node, contextlib.suppress(OSError, struct.error):
             for each in (node, self.request):
                 each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -156,12 +159,18 @@ class Cutter(socketserver.ThreadingTCPServer):
     def __init__(self, node_port):
         super().__init__(("127.0.0.1", 0), _Cutting)
         self.target, self.port = ("127.0.0.1", int(node_port)), self.server_address[1]
+        self.links, self.takes_links = [], True
         self.cut_at(())
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def cut_at(self, frames):
         """They count from 1, from now on."""
         self.frames, self.passed = set(frames), 0
+
+    def cut_all(self):
+        for link in list(self.links):
+            with contextlib.suppress(OSError):
+                link.shutdown(socket.SHUT_RDWR)
 
     def cuts_now(self):
         self.passed += 1

@@ -406,6 +406,14 @@ std::shared_ptr<Prepared>& Connection::use_statement(std::string_view name, bool
   return prepared;
 }
 
+// A move takes a block's portals with it, and the client must hear that it may run the block again.
+Portal& Connection::find_portal(std::string_view name) try {
+  return portals_.find(name, "portal");
+} catch (const SqlError&) {
+  if (block_.is_lost()) throw rolled_back_by_move();
+  throw;
+}
+
 std::optional<Connection::Untold> Connection::take_untold(std::string_view statement) {
   return untold_ && untold_->statement == statement ? std::exchange(untold_, std::nullopt) : std::nullopt;
 }
@@ -455,7 +463,7 @@ Outcome<StatementDescription> Connection::describe_statement(std::string_view st
 
 Outcome<const std::vector<ColumnDescription>*> Connection::describe_portal(std::string_view name) {
   return guarded([&] {
-    const Portal& portal = portals_.find(name, "portal");
+    const Portal& portal = find_portal(name);
     if (portal.prepared->needs_describe) portal.prepared->needs_describe = false;
     return portal.prepared->columns ? &results_.describe(*portal.prepared->columns, portal.formats) : nullptr;
   });
@@ -524,7 +532,7 @@ Outcome<> Connection::bind(std::string_view name, std::string_view statement,
 
 Outcome<PortalState> Connection::execute(std::string_view portal, std::uint32_t row_limit) {
   return guarded([&] {
-    Portal& found = portals_.find(portal, "portal");
+    Portal& found = find_portal(portal);
     if (found.prepared->needs_describe) throw ResultChanged();
     return run(found, row_limit, Protocol::kExtended);
   });

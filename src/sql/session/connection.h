@@ -120,6 +120,7 @@ class Connection final : public Session, private Movable {
   // The statement of that name, made fit for the present transaction.
   std::shared_ptr<Prepared>& use_statement(std::string_view name, bool to_describe = false);
   std::shared_ptr<Prepared>& wake_statement(std::string_view name);
+  Portal& find_portal(std::string_view name);
   std::optional<Untold> take_untold(std::string_view statement);
   void parse_again(std::shared_ptr<Prepared>& prepared, const Untold& untold);
   void keep_for_bind(std::shared_ptr<Prepared>& prepared, const Untold& untold);

@@ -53,6 +53,7 @@ class TransactionBlock {
 
   // Stands for a block that a move has rolled back. The client may know already that it `has_failed`.
   void lose(bool has_failed);
+  [[nodiscard]] bool is_lost() const { return is_lost_; }
   [[nodiscard]] bool hides_failure() const { return hides_failure_; }
   // While this is set, a commit ends the client's request, whose answer lacks only this tag, if any.
   std::optional<std::string_view> last_tag;

@@ -1,0 +1,57 @@
+"""What a request finds when its session has moved in the middle of it, or just before."""
+
+import contextlib
+import threading
+
+import psycopg
+import pytest
+from gateways import Cutter, own_gateway
+from harness import eventually, sql
+from messages import FLUSH, SYNC, Wire, bind, describe, execute, one_shot, parse, query
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
+
+
+@pytest.fixture
+def cutter(lone_node):
+    with Cutter(conninfo_to_dict(lone_node.conninfo())["port"]) as cutter:
+        yield cutter
+
+
+@pytest.fixture
+def conninfo(cutter, lone_node, spawn, folder):
+    return own_gateway(spawn, folder, lone_node.conninfo(), cutter.port)[1]
+
+
+@contextlib.contextmanager
+def holding_lock(node):
+    with psycopg.connect(node.conninfo()) as holder:
+        holder.execute("SELECT pg_advisory_xact_lock(1)")
+        yield
+
+
+@pytest.mark.parametrize("request_for_rows", [execute("rows", 1), describe("P", "rows")], ids=["E", "D"])
+def test_a_portal_that_was_lost_with_its_transaction_gives_40001(request_for_rows, cutter, conninfo):
+    with Wire(conninfo) as wire:
+        wire.ask(query("BEGIN"))
+        wire.ask(parse("", "SELECT generate_series(1, 9)") + bind("rows", "") + execute("rows", 1) + SYNC)
+        cutter.cut_all()
+        assert wire.ask(request_for_rows + SYNC) == [("E", "40001"), ("Z", "E")]
+        assert wire.ask(query("ROLLBACK")) == [("C", "ROLLBACK"), ("Z", "I")]
+        assert wire.ask(request_for_rows + SYNC) == [("E", "34000"), ("Z", "I")]
+
+
+def test_a_commit_that_was_bound_ends_its_lost_block(cutter, conninfo, lone_node):
+    sql(
+        conninfo,
+        """CREATE TABLE t (a int);
+        CREATE FUNCTION wait() RETURNS trigger LANGUAGE plpgsql AS $$
+          BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER waits AFTER INSERT ON t INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION wait()""",
+    )
+    with Wire(conninfo) as wire, holding_lock(lone_node):
+        # The Bind's answer leaves with that of the query, once the commit has waited for a while.
+        wire.ask(query("BEGIN; INSERT INTO t VALUES (1)") + one_shot("COMMIT") + SYNC)
+        cutter.cut_all()
+        assert wire.read()[-2:] == [("E", "40001"), ("Z", "I")]
+    assert sql(conninfo, "TABLE t") == []
