@@ -154,7 +154,7 @@ void Conversation::serve(const Message& request) {
     }
     begin_request(session_->holds_row_locks());
   }
-  if (resumable_) resumable_->begin_request(owes_ready);
+  if (resumable_) resumable_->begin_request(owes_ready, type == kQuery);
   if (type != kFlush) at_rest_ = false;
   const Outcome<> outcome = dispatch(request);
   if (!outcome) report(outcome.error());

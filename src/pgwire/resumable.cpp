@@ -53,11 +53,20 @@ void Resumable::start(sql::Session& session, const Resumption* resumption) {
   last_number_ = resumption->last_number;
 }
 
-void Resumable::begin_request(bool owes_ready) {
+void Resumable::begin_request(bool owes_ready, bool is_query) {
   in_request_ = true;
   owes_ready_ = owes_ready;
   has_shown_ = false;
   earlier_reply_bytes_ = link_.replies().bytes().size();
+  is_fresh_query_ = is_query && boundary_.open == OpenWork::kNone;
+  if (!is_fresh_query_ || earlier_reply_bytes_ == 0) return;
+  gather_changes();
+  if (changes_.size() > sql::Ticket::kReceiptBytes / 2) is_crowded_ = true;
+}
+
+void Resumable::gather_changes() {
+  movable_->put_changes(false, changes_);
+  movable_->forget_changes();
 }
 
 void Resumable::end_request(bool at_rest, bool skips_to_sync, bool repeats_syncs) {
@@ -129,9 +138,8 @@ void Resumable::keep(const FrameHead& head, ByteView changes, ByteView body) {
 
 Result<> Resumable::send(Instant deadline) {
   Replies& replies = link_.replies();
-  changes_.clear();
-  movable_->put_changes(false, changes_);
-  movable_->forget_changes();
+  // A second run of a query must not start from what the first has changed, such as lastval().
+  if (!in_request_ || !is_fresh_query_ || !can_repeat_request()) gather_changes();
   FrameHead head{.change_bytes = static_cast<std::uint32_t>(changes_.size()),
                  .body_bytes = replies.bytes().size(),
                  .number = ++last_number_,
@@ -146,6 +154,7 @@ Result<> Resumable::send(Instant deadline) {
   Result<> sent = fault_point("gateway.frame");
   if (sent) sent = gateway_.send(head, changes_, replies.bytes(), deadline);
   replies.clear();
+  changes_.clear();
   if (changes_.capacity() > sql::Ticket::kReceiptBytes) Bytes().swap(changes_);
   if (!sent) link_.stream().shutdown();
   return sent;
@@ -171,6 +180,7 @@ bool Resumable::make_receipt(std::optional<std::string_view> last_tag) {
   receipt_ = kept_;
   const std::size_t head_at = receipt_.size();
   receipt_.append(sizeof head, '\0');
+  receipt_ += changes_;
   movable_->put_changes(true, receipt_);
   const std::size_t body_at = receipt_.size();
   receipt_ += replies;

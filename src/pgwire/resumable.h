@@ -31,7 +31,7 @@ class Resumable final : public sql::Relay {
   // After the login. When it resumes, the missing frames count as sent.
   void start(sql::Session& session, const Resumption* resumption);
 
-  void begin_request(bool owes_ready);
+  void begin_request(bool owes_ready, bool is_query);
   // Takes the flags of Place that the conversation knows.
   void end_request(bool at_rest, bool skips_to_sync, bool repeats_syncs);
   void set_copying_in(bool copies) { copies_in_ = copies; }
@@ -59,6 +59,7 @@ class Resumable final : public sql::Relay {
   [[nodiscard]] bool can_repeat_request() const;
   [[nodiscard]] Place place() const;
   [[nodiscard]] Place place_in_request() const;
+  void gather_changes();
   // False if it does not fit.
   [[nodiscard]] bool make_receipt(std::optional<std::string_view> last_tag);
   void keep(const FrameHead& head, ByteView changes, ByteView body);
@@ -74,6 +75,7 @@ class Resumable final : public sql::Relay {
   Place boundary_;  // After the last request that has ended.
   bool in_request_ = false;
   bool owes_ready_ = false;
+  bool is_fresh_query_ = false;  // It began outside any transaction, so a move may run it a second time.
   bool copies_in_ = false;
   bool has_shown_ = false;  // A frame has told of this request.
   std::size_t earlier_reply_bytes_ = 0;
@@ -90,7 +92,7 @@ class Resumable final : public sql::Relay {
   // The newest frames, from number `first_kept_` on, as far as a receipt could hold them.
   Bytes kept_;
   std::uint64_t first_kept_ = 1;
-  Bytes changes_;
+  Bytes changes_;  // Gathered for the next frame.
   Bytes receipt_;
 };
 

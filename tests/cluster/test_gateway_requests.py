@@ -55,3 +55,16 @@ def test_a_commit_that_was_bound_ends_its_lost_block(cutter, conninfo, lone_node
         cutter.cut_all()
         assert wire.read()[-2:] == [("E", "40001"), ("Z", "I")]
     assert sql(conninfo, "TABLE t") == []
+
+
+def test_a_query_that_is_sent_again_starts_from_the_same_state(cutter, conninfo, lone_node):
+    sql(conninfo, "CREATE TABLE t (parent int); CREATE SEQUENCE parents START 700; CREATE SEQUENCE children")
+    add_child = """DO $$ DECLARE parent int := lastval(); BEGIN
+      PERFORM nextval('children'); PERFORM pg_advisory_xact_lock(1); INSERT INTO t VALUES (parent); END $$"""
+    with Wire(conninfo) as wire:
+        with holding_lock(lone_node):
+            # The first answer leaves while the second query waits.
+            wire.ask(query("SELECT nextval('parents')") + query(add_child))
+            cutter.cut_all()
+        assert wire.read() == [("C", "DO"), ("Z", "I")]
+    assert sql(conninfo, "TABLE t") == [(700,)]
