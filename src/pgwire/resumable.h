@@ -50,7 +50,7 @@ class Resumable final : public sql::Relay {
   [[nodiscard]] bool is_crowded() const { return is_crowded_; }
   [[nodiscard]] Result<> flush_until_acknowledged();
 
-  Result<Receipt> before_commit(std::optional<std::string_view> last_tag) override;
+  Result<Receipt> before_commit(std::optional<std::string_view> last_tag, bool may_be_secret) override;
   void committed() override { is_partly_done_ = true; }  // Until its request ends.
   Result<> before_lasting_effect(sql::Tie gained) override;
 

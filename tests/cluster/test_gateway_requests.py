@@ -68,3 +68,19 @@ def test_a_query_that_is_sent_again_starts_from_the_same_state(cutter, conninfo,
             cutter.cut_all()
         assert wire.read() == [("C", "DO"), ("Z", "I")]
     assert sql(conninfo, "TABLE t") == [(700,)]
+
+
+def test_no_receipt_holds_a_password(conninfo, lone_node):
+    def is_logged(text):
+        return any(text.encode() in file.read_bytes() for file in (lone_node.dir / "n1/log").glob("*"))
+
+    # A record has only the bytes that differ from the session's last receipt, so each needs a new session.
+    for requests in (
+        one_shot("CREATE USER one PASSWORD 'dummy-Xq7'"),
+        one_shot("DO $$ BEGIN CREATE USER two PASSWORD 'dummy-Xq7'; END $$"),
+        one_shot("ALTER USER one PASSWORD 'dummy-Xq7'") + FLUSH + one_shot("SELECT 1"),
+        one_shot("SELECT pg_current_xact_id() -- other-Zk3"),
+    ):
+        with Wire(conninfo) as wire:
+            assert "E" not in dict(wire.ask(requests + SYNC))
+    assert is_logged("other-Zk3") and not is_logged("dummy-Xq7")

@@ -48,7 +48,9 @@ void TransactionBlock::commit_writes() {
   const bool wrote = runtime_.transaction.has_written();
   Relay* const relay = wrote ? runtime_.client.relay() : nullptr;
   if (relay != nullptr) {
-    const Relay::Receipt receipt = must(relay->before_commit(last_tag));
+    // A password is set by a change of the catalog, and its clear text must not reach the log.
+    const bool may_be_secret = runtime_.transaction.changed_catalog();
+    const Relay::Receipt receipt = must(relay->before_commit(last_tag, may_be_secret));
     if (receipt.page != 0) must(runtime_.transaction.commit_with_receipt(receipt.page, receipt.bytes));
   }
   if (wrote && killed_.stop_requested()) throw terminated();
