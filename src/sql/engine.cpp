@@ -339,13 +339,14 @@ class SqlEngine final : public Engine {
   }
 
  private:
-  // CONNECTION LIMIT. Each node counts its own sessions.
+  // CONNECTION LIMIT. Each node counts its own sessions. One that resumes is never refused, since its client
+  // may be waiting to hear of a commit.
   Outcome<> count_against_limit(std::uint32_t id, const Login& login) {
     const CatalogPtr catalog = services_.catalogs.newest();
     const StoredRole* role = catalog ? catalog->find_role(login.user) : nullptr;
     if (role == nullptr) return {};
     const std::scoped_lock lock(mutex_);
-    if (role->connection_limit >= 0 && !role->superuser &&
+    if (role->connection_limit >= 0 && !role->superuser && !login.resumes &&
         std::ranges::count(std::views::values(counted_), role->oid) >= role->connection_limit) {
       return std::unexpected(
           Diagnostic{.severity = "FATAL",

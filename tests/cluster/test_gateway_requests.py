@@ -84,3 +84,16 @@ def test_no_receipt_holds_a_password(conninfo, lone_node):
         with Wire(conninfo) as wire:
             assert "E" not in dict(wire.ask(requests + SYNC))
     assert is_logged("other-Zk3") and not is_logged("dummy-Xq7")
+
+
+def test_a_connection_limit_keeps_no_session_from_its_answer(cutter, conninfo):
+    sql(conninfo, "CREATE USER clerk PASSWORD 'dummy'; CREATE TABLE t (a int); GRANT ALL ON t TO clerk")
+    as_clerk = make_conninfo(conninfo, user="clerk", password="dummy")
+    with psycopg.connect(as_clerk, autocommit=True) as clerk:
+        sql(conninfo, "ALTER ROLE clerk CONNECTION LIMIT 0")  # As if new logins had taken its place.
+        cutter.cut_at([1])
+        clerk.execute("INSERT INTO t VALUES (1)")
+        sql(conninfo, "ALTER ROLE clerk CONNECTION LIMIT 1")
+        with pytest.raises(psycopg.OperationalError, match="too many connections for role"):
+            psycopg.connect(as_clerk)
+    assert sql(conninfo, "TABLE t") == [(1,)]
