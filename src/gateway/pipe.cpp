@@ -394,18 +394,26 @@ void Pipe::cancel_if_matches(std::uint32_t session_id, std::uint32_t secret) {
   if (!is_logged_in_ || session_id != client_id_) return;
   const std::uint64_t meant_until = requests_.end();
   const auto has_link = [this]() REQUIRES(mutex_) { return takes_requests_; };
-  if (!has_link()) {
-    if (!changed_.wait(lock, stop_.get_token(), has_link)) return;
-    changed_.wait_for(lock, stop_.get_token(), kCancelDelayAfterMove, [] { return false; });
-    if (!has_link() || place_.answered >= meant_until) return;
+  const Instant gives_up = now() + commons_.options.patience;
+  // A primary that has frozen takes no cancel, and the next one runs the request again.
+  for (bool is_late = !has_link(); now() < gives_up; is_late = true) {
+    if (is_late) {
+      if (!changed_.wait(lock, stop_.get_token(), has_link)) return;
+      changed_.wait_for(lock, stop_.get_token(), kCancelDelayAfterMove, [] { return false; });
+      if (stop_.stop_requested() || place_.answered >= meant_until) return;
+      if (!has_link()) continue;
+    }
+    const Address node = link_->node();
+    const Hello hello{.purpose = Hello::Purpose::kCancel, .cancel_secret = secret, .session_id = session_id_};
+    lock.unlock();
+    const auto link = NodeLink::connect(node, commons_.budget);
+    const Instant deadline = now() + kCancelTime;
+    if (link && (*link)->greet(commons_.options.tls.get(), hello, deadline)) {
+      std::ignore = (*link)->read(deadline);
+      return;
+    }
+    lock.lock();
   }
-  const Address node = link_->node();
-  const Hello hello{.purpose = Hello::Purpose::kCancel, .cancel_secret = secret, .session_id = session_id_};
-  lock.unlock();
-  const auto link = NodeLink::connect(node, commons_.budget);
-  const Instant deadline = now() + kCancelTime;
-  if (link && (*link)->greet(commons_.options.tls.get(), hello, deadline))
-    std::ignore = (*link)->read(deadline);
 }
 
 }  // namespace tideline::gateway

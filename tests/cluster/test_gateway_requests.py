@@ -97,3 +97,18 @@ def test_a_connection_limit_keeps_no_session_from_its_answer(cutter, conninfo):
         with pytest.raises(psycopg.OperationalError, match="too many connections for role"):
             psycopg.connect(as_clerk)
     assert sql(conninfo, "TABLE t") == [(1,)]
+
+
+def test_a_cancel_that_cannot_reach_the_primary_follows_its_request(cutter, conninfo, lone_node):
+    waiting = "SELECT 1 FROM pg_locks WHERE NOT granted"
+    with Wire(conninfo) as wire, holding_lock(lone_node):
+        wire.send(query("DO $$ BEGIN PERFORM pg_advisory_xact_lock(1); END $$"))
+        eventually("it waits", lambda: lone_node.sql(waiting))
+        cutter.takes_links, links = False, len(cutter.links)
+        cancel = threading.Thread(target=wire.login.get_cancel().cancel)
+        cancel.start()
+        eventually("the gateway has tried", lambda: len(cutter.links) > links)
+        cutter.cut_all()
+        cutter.takes_links = True
+        assert wire.read() == [("E", "57014"), ("Z", "I")]
+        cancel.join()
