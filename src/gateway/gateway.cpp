@@ -29,8 +29,8 @@ class RunningGateway final : public Gateway {
             affordable_connections() - std::min(affordable_connections() / 2, 2 * kSpareConnections))),
         nodes_(options_, budget_,
                {.on_new_primary =
-                    [this](std::uint64_t timeline) {
-                      for (const auto& passage : passages()) passage->leave_if_before(timeline);
+                    [this](const Target& primary) {
+                      for (const auto& passage : passages()) passage->heed_primary(primary);
                     },
                 .on_silence =
                     [this](const Address& node) {

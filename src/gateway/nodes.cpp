@@ -111,6 +111,8 @@ void Nodes::note(Node& node, Result<pgwire::Word> word) {
     // log has every write that was answered and still counts.
     if (log_end != Lsn() && std::ranges::count(primaries_, primary->timeline, &Target::timeline) == 0)
       seen_ = std::min(seen_.load(), log_end);
+    // No frame has told of the writes that were relayed.
+    if (!primaries_.empty() && primaries_.back().is_old) raise_to(seen_, log_end);
     primaries_.push_back(*primary);
   }
   const Target* kept = primary ? &*std::ranges::find(primaries_, *primary) : nullptr;
@@ -124,7 +126,7 @@ void Nodes::note(Node& node, Result<pgwire::Word> word) {
   if (fell_silent) events_.on_silence(node.address);
   if (!is_new) return;
   report_info("gateway.primary", "{} leads timeline {}", primary->address.to_string(), primary->timeline);
-  events_.on_new_primary(primary->timeline);
+  events_.on_new_primary(*primary);
 }
 
 const Target* Nodes::await_news(Instant deadline, const std::stop_token& stop,

@@ -24,7 +24,7 @@ class Nodes {
  public:
   // Neither is called under a lock of this class.
   struct Events {
-    std::function<void(std::uint64_t timeline)> on_new_primary;
+    std::function<void(const Target& primary)> on_new_primary;
     std::function<void(const Address& node)> on_silence;
   };
 

@@ -58,8 +58,8 @@ class Passage {
  public:
   virtual ~Passage() = default;
 
-  // Gives up a link to the primary of an earlier timeline.
-  virtual void leave_if_before(std::uint64_t timeline) = 0;
+  // Gives up a link that is of no use under this primary.
+  virtual void heed_primary(const Target& primary) = 0;
   virtual void leave_if_reading_from(const Address& /*node*/) {}
   // Called again and again during a drain.
   virtual void close_when_at_rest() {}

@@ -136,7 +136,7 @@ Pipe::End Pipe::use(const Target& target) {
   timeline_ = target.timeline;
   lock.unlock();
   // News that came before the link was in place would have missed it.
-  if (const std::optional<Target> primary = commons_.nodes.primary()) leave_if_before(primary->timeline);
+  if (const std::optional<Target> primary = commons_.nodes.primary()) heed_primary(*primary);
   if (stop_.stop_requested()) (*link)->stream().shutdown();
 
   const bool resumes = has_begun_;
@@ -367,9 +367,11 @@ void Pipe::read_client() {
   stop_.request_stop();
 }
 
-void Pipe::leave_if_before(std::uint64_t timeline) {
+void Pipe::heed_primary(const Target& primary) {
   const MutexLock lock(mutex_);
-  if (link_ && timeline_ != 0 && timeline_ < timeline) link_->stream().shutdown();
+  // A relay cannot see how far its writes go, so a standby would not wait for them.
+  const bool misses_writes = is_for_reads() && primary.is_old;
+  if (link_ && (misses_writes || (timeline_ != 0 && timeline_ < primary.timeline))) link_->stream().shutdown();
 }
 
 void Pipe::leave_if_reading_from(const Address& node) {

@@ -23,7 +23,7 @@ class Pipe final : public Passage, public std::enable_shared_from_this<Pipe> {
   // Returns when the session is over. It waits for a node to log in to until the deadline.
   void run(Instant deadline);
 
-  void leave_if_before(std::uint64_t timeline) override;
+  void heed_primary(const Target& primary) override;
   void leave_if_reading_from(const Address& node) override;
   void close_when_at_rest() override;
   void cancel_if_matches(std::uint32_t session_id, std::uint32_t secret) override;

@@ -76,8 +76,8 @@ void PlainRelay::run() {
   node_->stream().shutdown();
 }
 
-void PlainRelay::leave_if_before(std::uint64_t timeline) {
-  if (primary_.timeline < timeline) client_->stream().shutdown();
+void PlainRelay::heed_primary(const Target& primary) {
+  if (primary_.timeline < primary.timeline) client_->stream().shutdown();
 }
 
 }  // namespace tideline::gateway

@@ -14,7 +14,7 @@ class PlainRelay final : public Passage, public std::enable_shared_from_this<Pla
 
   // Returns when either side has closed. A stop must shut the client's stream down.
   void run();
-  void leave_if_before(std::uint64_t timeline) override;
+  void heed_primary(const Target& primary) override;
 
  private:
   [[nodiscard]] Result<> open(Instant deadline);

@@ -470,3 +470,34 @@ def test_a_primary_of_the_last_release_is_only_relayed_to(new_shard):
     with session(conninfo) as whole:
         switch_over(shard)
         assert one(whole, "TABLE t") == 1
+
+
+def test_the_read_port_misses_no_write_that_was_relayed(new_shard):
+    with running_release("0.6.0"):
+        shard = new_shard().up(settings=[STEADY])
+    old, (successor, slow) = shard.primary(), shard.standbys()
+    for name, faults in ((successor, {}), (slow, {"TIDELINE_FAULTS": "replay.batch=sleep:700"})):
+        shard.run("cluster", "stop", name)
+        shard.run("cluster", "start", name, env=faults)
+        shard.run("status", "--wait", "90s")
+    shard.run("cluster", "start", "gateway")
+    conninfo, for_reads = (shard.status()[key] for key in ("gateway_conninfo", "gateway_read_conninfo"))
+
+    def read(connection):
+        try:
+            return connection.execute("SELECT count(*) FROM t").fetchone()[0]
+        except psycopg.OperationalError:
+            return None
+
+    sql(conninfo, "CREATE TABLE t (a int)")
+    shard.await_replay()
+    sql(conninfo, "INSERT INTO t VALUES (1)")
+    shard.run("switchover", "--to", successor)
+    with session(for_reads) as reader:
+        assert read(reader) in (1, None)
+    shard.run("status", "--wait", "90s")
+    with session(for_reads) as reader:
+        shard.run("switchover", "--to", old)
+        sql(conninfo, "INSERT INTO t VALUES (2)")
+        assert read(reader) is None
+    assert sql(for_reads, "SELECT count(*) FROM t") == [(2,)]
