@@ -36,7 +36,7 @@ struct Place {
   std::uint16_t flags = 0;
   sql::OpenWork open{};
   sql::Tie tie{};
-  std::uint32_t unused = 0;
+  std::uint32_t suspected = 0;  // Requests that begin in so many further bytes get 40001.
 
   [[nodiscard]] bool has(Flag flag) const { return (flags & flag) != 0; }
   void set(Flag flag, bool on) { flags |= on ? flag : 0; }

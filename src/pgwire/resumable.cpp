@@ -45,7 +45,9 @@ void Resumable::start(sql::Session& session, const Resumption* resumption) {
   copies_in_ = place.has(Place::kCopiesIn);
   is_partly_done_ = place.has(Place::kPartlyDone);
   has_lost_pipeline_ = !in_request_ && place.open == OpenWork::kPipeline;
-  suspects_request_ = resumption->suspects_request && !in_request_ && place.open == OpenWork::kNone;
+  // All that was sent must fail. After a BEGIN that failed alone, the next statement would commit by itself.
+  const bool suspects = resumption->suspects_request && !in_request_ && place.open == OpenWork::kNone;
+  suspected_until_ = suspects ? resumption->requested : place.answered + place.suspected;
   tie_ = place.tie;
   told_answered_ = place.answered;
   kept_ = resumption->missing;
@@ -91,7 +93,7 @@ sql::Diagnostic Resumable::error_for_interruption() const {
 std::optional<sql::Diagnostic> Resumable::take_error(bool starts_work) {
   if (std::exchange(has_lost_pipeline_, false)) return error_for_interruption();
   // Never for a Sync, which may follow a COMMIT that has succeeded.
-  if (starts_work && std::exchange(suspects_request_, false)) return sql::lost_in_move();
+  if (starts_work && boundary_.answered < suspected_until_) return sql::lost_in_move();
   return std::nullopt;
 }
 
@@ -116,6 +118,7 @@ Place Resumable::place() const {
   if (in_request_ && !can_repeat_request()) return place_in_request();
   Place place = boundary_;
   if (place.tie == sql::Tie::kNone) place.tie = tie();
+  place.suspected = static_cast<std::uint32_t>(suspected_until_ - std::min(suspected_until_, place.answered));
   return place;
 }
 

@@ -82,7 +82,7 @@ class Resumable final : public sql::Relay {
   bool is_partly_done_ = false;
   bool is_known_as_partly_done_ = false;
   bool has_lost_pipeline_ = false;
-  bool suspects_request_ = false;
+  std::uint64_t suspected_until_ = 0;  // An offset in the requests.
   sql::Tie tie_{};
 
   std::uint64_t last_number_ = 0;

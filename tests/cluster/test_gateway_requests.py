@@ -86,6 +86,17 @@ def test_no_receipt_holds_a_password(conninfo, lone_node):
     assert is_logged("other-Zk3") and not is_logged("dummy-Xq7")
 
 
+def test_nothing_commits_behind_a_begin_that_is_suspected(cutter, conninfo, lone_node):
+    sql(conninfo, "CREATE TABLE t (a text)")
+    with Wire(conninfo) as wire:
+        with holding_lock(lone_node):
+            cutter.cut_at(range(1, 20, 2))  # Ten links break at the answer to BEGIN.
+            pay = one_shot("INSERT INTO t VALUES (pg_advisory_xact_lock(1)::text)") + SYNC
+            assert wire.ask(query("BEGIN") + pay) == [("E", "40001"), ("Z", "I")]
+        assert wire.read() == [("E", "40001"), ("Z", "I")]
+        assert wire.ask(query("TABLE t"))[-2:] == [("C", "SELECT 0"), ("Z", "I")]
+
+
 def test_a_connection_limit_keeps_no_session_from_its_answer(cutter, conninfo):
     sql(conninfo, "CREATE USER clerk PASSWORD 'dummy'; CREATE TABLE t (a int); GRANT ALL ON t TO clerk")
     as_clerk = make_conninfo(conninfo, user="clerk", password="dummy")
