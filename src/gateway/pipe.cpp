@@ -371,7 +371,8 @@ void Pipe::heed_primary(const Target& primary) {
   const MutexLock lock(mutex_);
   // A relay cannot see how far its writes go, so a standby would not wait for them.
   const bool misses_writes = is_for_reads() && primary.is_old;
-  if (link_ && (misses_writes || (timeline_ != 0 && timeline_ < primary.timeline))) link_->stream().shutdown();
+  if (link_ && (misses_writes || (timeline_ != 0 && timeline_ < primary.timeline)))
+    link_->stream().shutdown();
 }
 
 void Pipe::leave_if_reading_from(const Address& node) {

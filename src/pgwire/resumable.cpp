@@ -207,7 +207,9 @@ bool Resumable::make_receipt(std::optional<std::string_view> last_tag) {
 Result<sql::Relay::Receipt> Resumable::before_commit(std::optional<std::string_view> last_tag,
                                                      bool may_be_secret) {
   // Prepared statements travel as changes, which no receipt has once they are acknowledged.
-  const auto has_changes = [&] { return !kept_.empty() || load<FrameHead>(receipt_.data()).change_bytes > 0; };
+  const auto has_changes = [&] {
+    return !kept_.empty() || load<FrameHead>(receipt_.data()).change_bytes > 0;
+  };
   if (!make_receipt(last_tag) || (may_be_secret && has_changes())) {
     TRY(flush_until_acknowledged());
     // Then the settings that the transaction has made fill a page by themselves.

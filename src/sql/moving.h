@@ -77,7 +77,8 @@ class Relay {
   virtual ~Relay() = default;
 
   // Just before a write commits. It may wait for the gateway. With `last_tag`, the commit ends the request,
-  // whose answer lacks only that tag, if it is not empty. With `may_be_secret`, no statement's text is stored.
+  // whose answer lacks only that tag, if it is not empty. With `may_be_secret`, no statement's text is
+  // stored.
   [[nodiscard]] virtual Result<Receipt> before_commit(std::optional<std::string_view> last_tag,
                                                       bool may_be_secret) = 0;
   virtual void committed() = 0;

@@ -66,6 +66,8 @@ def test_a_query_that_is_sent_again_starts_from_the_same_state(cutter, conninfo,
             # The first answer leaves while the second query waits.
             wire.ask(query("SELECT nextval('parents')") + query(add_child))
             cutter.cut_all()
+            again = f"SELECT 1 FROM pg_locks WHERE NOT granted AND pid <> {wire.pid}"
+            eventually("its second run waits", lambda: lone_node.sql(again))
         assert wire.read() == [("C", "DO"), ("Z", "I")]
     assert sql(conninfo, "TABLE t") == [(700,)]
 

@@ -119,7 +119,7 @@ def own_gateway(spawn, folder, conninfo, node_port, settings=()):
 
 
 FRAME_HEAD = struct.Struct("<HHIQ32x")  # See src/pgwire/frames.h.
-REPLIES, WELCOME = 0, 5
+REPLIES, WELCOME, WORD = 0, 5, 6
 
 
 class _Cutting(socketserver.BaseRequestHandler):
@@ -137,6 +137,8 @@ class _Cutting(socketserver.BaseRequestHandler):
                 head = frames.read(FRAME_HEAD.size)
                 kind, _, changes, body = FRAME_HEAD.unpack(head)
                 frame = head + frames.read(changes + body)
+                if kind == WORD:
+                    self.server.watch = self.request
                 if kind in (REPLIES, WELCOME) and self.server.cuts_now():
                     # The node is not told, so it must end this session when another link resumes it.
                     self.request.shutdown(socket.SHUT_RDWR)
@@ -159,7 +161,7 @@ class Cutter(socketserver.ThreadingTCPServer):
     def __init__(self, node_port):
         super().__init__(("127.0.0.1", 0), _Cutting)
         self.target, self.port = ("127.0.0.1", int(node_port)), self.server_address[1]
-        self.links, self.takes_links = [], True
+        self.links, self.watch, self.takes_links = [], None, True
         self.cut_at(())
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -168,7 +170,8 @@ class Cutter(socketserver.ThreadingTCPServer):
         self.frames, self.passed = set(frames), 0
 
     def cut_all(self):
-        for link in list(self.links):
+        """But not the watch, without which the gateway would go round, to the node's own address."""
+        for link in [each for each in self.links if each is not self.watch]:
             with contextlib.suppress(OSError):
                 link.shutdown(socket.SHUT_RDWR)
 
