@@ -69,7 +69,8 @@ def test_a_primary_whose_log_begins_with_its_timeline_makes_no_repository_while_
     def has_no_log_after_a_resync():
         shard.run("cluster", "stop", "n2")
         shutil.rmtree(shard.dir / "n2/log")  # A resync keeps a log that is intact.
-        shard.run("resync", "n2")
+        # The command's own entry in the audit trail would be log.
+        shard.run("resync", "n2", env={"TIDELINE_FAULTS": "audit.deliver=fail"})
         return shard.node("n2")["log"]["start_lsn"] == shard.status()["saved_lsn"]
 
     shard.sql("CREATE TABLE t (id int)")

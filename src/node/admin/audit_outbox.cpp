@@ -2,6 +2,7 @@
 
 #include "base/crypto.h"
 #include "base/logging.h"
+#include "runtime/fault.h"
 #include "runtime/file.h"
 
 namespace tideline::admin {
@@ -137,6 +138,7 @@ bool AuditOutbox::deliver_ready(const std::stop_token& stop) {
 
 // To the recorded primary alone. A deposed one may have an entry that its successor lacks.
 Result<> AuditOutbox::deliver(std::span<const AuditEntry> entries, const std::stop_token& stop) {
+  TRY(fault_point("audit.deliver"));
   const NodeStatus status = node_.status();
   const Member* primary = status.record ? status.record->member(status.record->primary) : nullptr;
   if (primary == nullptr) return fail(ErrorCode::kUnavailable, "no primary is known");
