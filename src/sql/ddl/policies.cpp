@@ -1,6 +1,7 @@
 #include "sql/ddl/policies.h"
 
 #include "sql/catalog/policies.h"
+#include "sql/ddl/on_table.h"
 #include "sql/ddl/views.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/tokens.h"
@@ -135,35 +136,20 @@ void rename_policy(SchemaChange& change, const Node& node) {
   save_policies(change, table);
 }
 
-// Of "name ON table": the table, and the name.
-std::pair<QualifiedName, std::string> policy_named(const Node& object) {
-  std::vector<std::string> parts = strings_of(NODES(*object.list, items));
-  std::string name = std::move(parts.back());
-  parts.pop_back();
-  return {QualifiedName(std::move(parts)), std::move(name)};
-}
-
 void drop_policy(SchemaChange& change, const Node& node) {
-  const auto [relation, name] = policy_named(*node.drop_stmt->objects[0]);
-  const auto report = [&](SqlError absent) {
-    if (node.drop_stmt->missing_ok == 0) throw std::move(absent);
-    change.runtime.notice(kSuccess, absent.message + ", skipping");
+  const auto has = [](const Table& table, const std::string& name) {
+    return std::ranges::count(table.row_security.policies, name, &Policy::name) > 0;
   };
-  // Migrations drop each policy before they make it. If there is none, nobody need wait.
-  const RelationName* found = change.runtime.resolve(change.catalog(), relation.schema, relation.name);
-  if (found == nullptr) return report(change.missing_relation(relation));
-  const Table* seen = change.catalog().find_table(found->oid);
-  if (seen == nullptr || std::ranges::count(seen->row_security.policies, name, &Policy::name) == 0)
-    return report(missing_policy(relation.name, name));
-  Table table = lock_policed(change, relation);
-  if (std::erase_if(table.row_security.policies,
-                    [&doomed = name](const Policy& policy) { return policy.name == doomed; }) == 0)
-    return report(missing_policy(table.name, name));
-  change.save(table);
+  const auto lock = [&](const QualifiedName& relation) { return lock_policed(change, relation); };
+  const auto remove = [&](Table& table, const std::string& name) {
+    std::erase_if(table.row_security.policies, [&](const Policy& policy) { return policy.name == name; });
+    change.save(table);
+  };
+  DropOnTable{has, missing_policy, lock, remove}.run(change, node);
 }
 
 void comment_on_policy(SchemaChange& change, const Node& node) {
-  const auto [relation, name] = policy_named(*node.comment_stmt->object);
+  const auto [relation, name] = split_subject(*node.comment_stmt->object);
   Table table = lock_policed(change, relation, txn::LockMode::kRead);
   require_policy(table, name).comment = node.comment_stmt->comment;
   change.save(table);

@@ -5,6 +5,7 @@
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/triggers.h"
+#include "sql/ddl/on_table.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/plan/planner.h"
 
@@ -129,34 +130,21 @@ void create(SchemaChange& change, const Node& node) {
   save_in_order(change, table, statement.trigname);
 }
 
-// Of "name ON table": the table, and the name.
-std::pair<QualifiedName, std::string> split_subject(const Node& object) {
-  std::vector<std::string> parts = strings_of(NODES(*object.list, items));
-  std::string name = std::move(parts.back());
-  parts.pop_back();
-  return {QualifiedName(std::move(parts)), std::move(name)};
-}
-
 void drop(SchemaChange& change, const Node& node) {
-  const auto [relation, name] = split_subject(*node.drop_stmt->objects[0]);
-  const auto report = [&](SqlError absent) {
-    if (node.drop_stmt->missing_ok == 0) throw std::move(absent);
-    change.runtime.notice(kSuccess, absent.message + ", skipping");
+  const auto has = [](const Table& table, const std::string& name) {
+    return std::ranges::count(table.triggers, name, &Trigger::name) > 0;
   };
-  // Migrations drop each trigger before they make it. If there is none, nobody need wait.
-  const RelationName* found = change.runtime.resolve(change.catalog(), relation.schema, relation.name);
-  if (found == nullptr) return report(change.missing_relation(relation));
-  const Table* seen = change.catalog().find_table(found->oid);
-  if (seen == nullptr || std::ranges::count(seen->triggers, name, &Trigger::name) == 0)
-    return report(missing_trigger(relation.name, name));
-  Table table = lock_own_table(change, relation, txn::LockMode::kExclusive);
-  if (const Trigger* trigger = find_trigger(table, name); trigger != nullptr && trigger->inherited_from != 0)
-    throw SqlError(sqlstate::kDependentObjectsExist,
-                   "cannot drop trigger {} because the trigger of its parent table requires it", name);
-  if (std::erase_if(table.triggers, [&doomed = name](const Trigger& each) { return each.name == doomed; }) ==
-      0)
-    return report(missing_trigger(table.name, name));
-  save_in_order(change, table);
+  const auto lock = [&](const QualifiedName& relation) {
+    return lock_own_table(change, relation, txn::LockMode::kExclusive);
+  };
+  const auto remove = [&](Table& table, const std::string& name) {
+    if (require_trigger(table, name).inherited_from != 0)
+      throw SqlError(sqlstate::kDependentObjectsExist,
+                     "cannot drop trigger {} because the trigger of its parent table requires it", name);
+    std::erase_if(table.triggers, [&](const Trigger& each) { return each.name == name; });
+    save_in_order(change, table);
+  };
+  DropOnTable{has, missing_trigger, lock, remove}.run(change, node);
 }
 
 void rename(SchemaChange& change, const Node& node) {
