@@ -30,7 +30,7 @@ class Leap {
                     kStockRows - 1));
     world().at_fault_point = [this, usual = world().at_fault_point](std::string_view point) -> Result<> {
       if (point == "leap.by_size")
-        return Host::current() == &old ? fail(ErrorCode::kUnavailable, "small") : Result<>();
+        return leapers.contains(Host::current()) ? fail(ErrorCode::kUnavailable, "small") : Result<>();
       if (point == "gap.before_list") pass(list_delay_);
       if (point == "gap.batch" && held) return fail(ErrorCode::kDiskFull, "held back");
       if (point == "gap.before_sync" && held) return fail(ErrorCode::kUnavailable, "held back");
@@ -59,6 +59,8 @@ class Leap {
       while (sleep_for(dice().between(5ms, 100ms), stop)) (void)move(script.shard.primary(), kMovingRows, 10);
     });
   }
+
+  void stop_moving() { mover_ = {}; }
 
   // It loses its power with writes that no other node has.
   void lose_the_primary() {
@@ -103,7 +105,7 @@ class Leap {
     pass(dice().between(0s, 1s));
     old.cut_power(0s);
     script.await_health();
-    mover_ = {};
+    stop_moving();
     if (load_) load_->stop_writing();
     script.await("n1 answers", [&, before = reads_] { return reads_ > before + 1; });
     if (load_) {
@@ -115,10 +117,32 @@ class Leap {
     script.watch.check_pages();
   }
 
+  // Of a shard of three.
+  [[nodiscard]] Host& whole_standby() {
+    return script.node(script.shard.record().primary == "n2" ? "n3" : "n2");
+  }
+
+  // Gives the target of a rollback.
+  [[nodiscard]] repo::RestoreTarget mark_this_place() {
+    const Timeline timeline = script.shard.record().timeline;
+    const auto mark = [](Node& node) { return node.restore_point("good", {}); };
+    return {.lsn = must("a restore point", script.command("restore-point", script.await_primary(), mark)),
+            .timeline = {timeline.number, repo::id_prefix_of(timeline)}};
+  }
+
+  // In a shard of four.
+  void roll_back(const RollbackRequest& request) {
+    Host& leader = script.node(script.shard.record().primary == "n3" ? "n4" : "n3");
+    must("the rollback",
+         script.command("rollback", leader, [request](Node& node) { return node.roll_back(request, {}); }));
+    script.await_health();
+  }
+
   [[nodiscard]] Load& load() { return *load_; }
 
   Script& script;
   Host& old;
+  std::set<const Host*> leapers{&old};
   bool held = true;  // Only readers then fetch pages.
   std::uint64_t leaps = 0;
 
@@ -298,12 +322,7 @@ TEST(Leap, ItFollowsARollbackToAnyPlaceWithoutAResync) {
       Leap leap(script);
       RollbackRequest request{.running = {"n1", "n2", "n3", "n4"}};
       const auto pass_place = [&](int passed) {
-        if (passed != place) return;
-        const Timeline timeline = script.shard.record().timeline;
-        const auto mark = [](Node& node) { return node.restore_point("good", {}); };
-        request.target = {
-            .lsn = must("a restore point", script.command("restore-point", script.await_primary(), mark)),
-            .timeline = {timeline.number, repo::id_prefix_of(timeline)}};
+        if (passed == place) request.target = leap.mark_this_place();
       };
       leap.start_moving();
       pass_place(0);
@@ -314,15 +333,52 @@ TEST(Leap, ItFollowsARollbackToAnyPlaceWithoutAResync) {
       leap.return_with_a_gap();
       pass_place(2);
       pass(1s);
-      Host& leader = script.node(script.shard.record().primary == "n3" ? "n4" : "n3");
-      must("the rollback",
-           script.command("rollback", leader, [request](Node& node) { return node.roll_back(request, {}); }));
-      script.await_health();
+      leap.roll_back(request);
       leap.await_reads();
       leap.check_the_end();
       end_run();
     });
   }
+}
+
+TEST(Leap, WritesThatOnlyItSavedOutliveThePrimarysDisk) {
+  play_leap(3, [](Leap& leap) {
+    Host& primary = leap.script.await_primary();
+    Host& other = leap.whole_standby();
+    leap.script.await("n1 may save writes", [&] { return leap.script.shard.record().is_sync("n1"); });
+    leap.script.isolate(other, 5s);
+    leap.load().await_writes("the other standby was cut off");
+    Script::power_off(primary);
+    pass(100ms);
+    primary.replace_folder({});
+    leap.load().await_writes("the loss of the primary's disk");
+    leap.script.start(primary);
+  });
+}
+
+TEST(Leap, TwoNodesWithGapsSaveTheWritesOfTheLastWholeOne) {
+  play_script(shape_of(4), [](Script& script) {
+    Leap leap(script);
+    leap.start_load();
+    leap.lose_the_primary();
+    Host& second = script.node(script.shard.record().primary == "n4" ? "n3" : "n4");
+    leap.leapers.insert(&second);
+    script.await_health();
+    Script::power_off(second);
+    leap.write_meanwhile();
+    script.start(second);
+    script.await_health();
+    script.start(leap.old);
+    leap.await_reads();
+    Host& primary = script.await_primary();
+    Script::power_off(primary);
+    leap.load().await_writes("a second failover");
+    script.start(primary);
+    leap.held = false;
+    script.await("the other is whole", [&] { return second.serves() && !second.has_gap(); });
+    leap.check_the_end();
+    end_run();
+  });
 }
 
 TEST(Leap, ItIsNotWholeBeforeTheLogThatItSkippedIsArchived) {
@@ -347,8 +403,7 @@ TEST(Leap, ItCatchesUpFirstIfNoOtherStandbyCouldLead) {
     Leap leap(script);
     leap.lose_the_primary();
     leap.write_meanwhile();
-    const std::string other = script.shard.record().primary == "n2" ? "n3" : "n2";
-    Script::power_off(script.node(other));
+    Script::power_off(leap.whole_standby());
     script.start(leap.old);
     leap.await_reads();
     if (leap.leaps > 0) broken("wrong outcome", "n1 leapt, and left the primary as the only whole copy");
