@@ -44,7 +44,7 @@ The archive trails by a second or two, which at peak would be half a GB more to 
 | A second failover | It reports that it is not sound, and never claims. It can follow, so the winner need not start alone. The fill goes on from the new primary, with the same list |
 | The loss of a source | The source is the primary. Without one, reads of the gap wait, and then fail |
 | All other nodes down | It waits for them. If all their disks are lost, the shard is restored from the repository, although this node's older pages could have spared some of that work. So it leaps only beside a primary and a whole standby |
-| A rollback | It cannot prepare one. It follows by the usual rewind: versions name the copies that are past the target, and the gap stays. A target before *F* leaves no true gap, and the list is then merely too long |
+| A rollback | It cannot prepare one. It follows by the usual rewind: versions name the copies that are past the target, a read of its pages finds those whose versions a crash lost, and the gap stays. A target before *F* leaves no true gap, and the list is then merely too long |
 | An accepted loss before *L* | Its consistency point is past the fork, so it resyncs, as after a catch-up by pages |
 | A full disk | The fill waits above the reserve, and a miss fails below half of it. No copy enters a frame that could not be written |
 | A backup, `compare`, a peer's repair | They wait up to 10 s for the gap to close, and then fail. Repairs pass the node over |

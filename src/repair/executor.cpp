@@ -72,7 +72,7 @@ Result<> Repair::prepare_log(const std::function<void()>& before_dropping_log, c
       // An interrupted rewind must know whose pages it has copied.
       return control.update([&](ControlState& state) { state.promised = primary_.history.newest(); });
     }
-    return cut_before_rewind();
+    return cut_before_rewind(stop);
   }
   if (plan_.pages != PagesToCopy::kDiffering) return cut_log(folder_, primary_.history, true);
 
@@ -93,10 +93,10 @@ Result<> Repair::prepare_log(const std::function<void()>& before_dropping_log, c
 
 // The log that names the pages goes first, so their list is stored. Without it, a resync would have to follow
 // an interruption.
-Result<> Repair::cut_before_rewind() {
+Result<> Repair::cut_before_rewind(const std::stop_token& stop) {
   Control& control = folder_.control();
   RewindPlan rewind =
-      TRY(missing_is_damage(plan_rewind(control, folder_.log(), primary_.history, fork_kind(plan_))));
+      TRY(missing_is_damage(plan_rewind(control, folder_.log(), primary_.history, fork_kind(plan_), stop)));
   diverged_ = std::move(rewind.pages);
   if (rewind.discarded_log_bytes > 0) TRY(keep_discarded_log(folder_, rewind.fork));
   const Result<> listed = store_rewind_list(control, rewind.fork, diverged_);
@@ -177,7 +177,7 @@ Result<> Repair::copy_pages(Sources sources, const std::stop_token& stop) {
     // That frees the values that were given up.
     report_info("catch_up.chosen", "it cuts its log before it rewinds, since {}", rewound.error().message);
     plan_.log_first = true;
-    TRY(cut_before_rewind());
+    TRY(cut_before_rewind(stop));
     return take_back_beside_log(sources, stop);
   }
   TRY(rewound);

@@ -44,7 +44,7 @@ class Repair {
   };
 
   [[nodiscard]] Result<std::optional<Stretch>> log_to_keep(const std::stop_token& stop) const;
-  [[nodiscard]] Result<> cut_before_rewind();
+  [[nodiscard]] Result<> cut_before_rewind(const std::stop_token& stop);
   [[nodiscard]] Result<> resume_rewind();
   // A log that is not kept starts anew at `new_start`.
   [[nodiscard]] Result<> set_log_aside(std::optional<Stretch> kept, Lsn new_start);

@@ -22,15 +22,17 @@ Result<DivergedLog> read_from_log(const ControlState& state, Log& log, const His
 }
 
 // The rollback's leader lists the commits.
-Result<DivergedLog> read_from_versions(Control& control, Log& log, Lsn fork) {
+Result<DivergedLog> read_from_versions(Control& control, Log& log, Lsn fork, const std::stop_token& stop) {
   const ControlState state = control.state();
-  DivergedLog diverged{.discarded = {.fork = fork}, .pages = TRY(stored_pages_past(control, log, fork))};
+  DivergedLog diverged{.discarded = {.fork = fork},
+                       .pages = TRY(stored_pages_past(control, log, fork, stop))};
   if (state.condition == Condition::kRewinding && state.redo > fork)
     TRY(add_rewind_list(control, fork, diverged.pages));
   return diverged;
 }
 
-Result<DivergedLog> find_divergence(Control& control, Log& log, const History& target, Fork kind) {
+Result<DivergedLog> find_divergence(Control& control, Log& log, const History& target, Fork kind,
+                                    const std::stop_token& stop) {
   const ControlState state = control.state();
   if (state.condition == Condition::kResyncing || state.condition == Condition::kUnusable) {
     return fail(ErrorCode::kNotFound, "only a resync can repair this node");
@@ -38,7 +40,7 @@ Result<DivergedLog> find_divergence(Control& control, Log& log, const History& t
   Lsn fork = std::min(state.history.fork_from(target), log.end());
   // Only after an operator accepted data loss can a second attempt meet a different fork.
   if (state.condition == Condition::kRewinding) fork = std::min(fork, state.rewind_from);
-  DivergedLog diverged = TRY(kind == Fork::kRollback ? read_from_versions(control, log, fork)
+  DivergedLog diverged = TRY(kind == Fork::kRollback ? read_from_versions(control, log, fork, stop)
                                                      : read_from_log(state, log, target, fork));
   if (patches_diverged(state, fork)) TRY(add_patched_pages(control, diverged.pages));
   const std::vector<PageId> damaged = damaged_pages(control);
@@ -60,8 +62,9 @@ bool patches_diverged(const ControlState& state, Lsn fork) {
          std::ranges::any_of(state.patches, [&](const PatchFile& file) { return file.reach > fork; });
 }
 
-Result<RewindPlan> plan_rewind(Control& control, Log& log, const History& target, Fork kind) {
-  return plan_of(TRY(find_divergence(control, log, target, kind)));
+Result<RewindPlan> plan_rewind(Control& control, Log& log, const History& target, Fork kind,
+                               const std::stop_token& stop) {
+  return plan_of(TRY(find_divergence(control, log, target, kind, stop)));
 }
 
 // The diverged log stays until the last step, so a second attempt makes the plan anew.
@@ -73,7 +76,7 @@ Result<RewindPlan> rewind(DataFolder& folder, Sources sources, CopyProgress& pro
   if (target.newest() < before.history.timeline_until(before.ceiling)) {
     return fail(ErrorCode::kUnavailable, "the source is on an older timeline than this node's pages");
   }
-  const DivergedLog diverged = TRY(find_divergence(control, folder.log(), target, kind));
+  const DivergedLog diverged = TRY(find_divergence(control, folder.log(), target, kind, stop));
   const Lsn fork = diverged.discarded.fork;
   TRY(from_source(sources.pages.begin(fork)));
   if (diverged.discarded.log_bytes > 0) TRY(keep_discarded(folder, diverged.discarded));

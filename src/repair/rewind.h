@@ -52,7 +52,7 @@ enum class Fork : bool { kFailover, kRollback };
 
 // Changes no page and no log.
 [[nodiscard]] Result<RewindPlan> plan_rewind(Control& control, Log& log, const History& target,
-                                             Fork kind = Fork::kFailover);
+                                             Fork kind = Fork::kFailover, const std::stop_token& stop = {});
 
 // The sources must follow a recorded timeline. On success the log has adopted the source's history and
 // the condition is sound; the node serves once replay is consistent. kCorrupt: the node is damaged.

@@ -341,6 +341,37 @@ TEST(Leap, ItFollowsARollbackToAnyPlaceWithoutAResync) {
   }
 }
 
+// Neither its versions nor its log name those copies.
+TEST(Leap, ARollbackTakesBackTheCopiesThatItWroteJustBeforeACrash) {
+  play_script(shape_of(4), [](Script& script) {
+    Leap leap(script);
+    leap.lose_the_primary();
+    script.await_health();
+    const RollbackRequest request{.target = leap.mark_this_place(), .running = {"n2", "n3", "n4"}};
+    leap.write_meanwhile();
+    bool crashes = false;
+    world().at_fault_point = [&, usual = world().at_fault_point](std::string_view point) {
+      if (point == "pages.before_versions" && Host::current() == &leap.old && std::exchange(crashes, false))
+        leap.old.kill(kUntilStarted);
+      return usual(point);
+    };
+    leap.return_with_a_gap();
+    crashes = true;
+    leap.held = false;
+    eventually(5s, [&] { return !leap.old.up(); });
+    crashes = false;
+    leap.old.kill(kUntilStarted);
+    leap.roll_back(request);
+    leap.old.on_report = [](std::string_view event, std::string_view message) {
+      if (event == "pages.mending") broken("pages differ", "n1 is {}", message);
+    };
+    script.start(leap.old);
+    leap.await_reads();
+    leap.check_the_end();
+    end_run();
+  });
+}
+
 TEST(Leap, WritesThatOnlyItSavedOutliveThePrimarysDisk) {
   play_leap(3, [](Leap& leap) {
     Host& primary = leap.script.await_primary();
