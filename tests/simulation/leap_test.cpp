@@ -372,6 +372,35 @@ TEST(Leap, ARollbackTakesBackTheCopiesThatItWroteJustBeforeACrash) {
   });
 }
 
+// Its replay needs pages that leave the primary only once their last changes are saved.
+TEST(Leap, FarBehindAndAsTheOnlyStandbyItStillSavesWrites) {
+  Shape shape = shape_of(3);
+  shape.adjust = [usual = shape.adjust](Config& config) {
+    usual(config);
+    config.edit_memory = 8 * kKiB;
+    config.redo_distance = kMiB;
+  };
+  play_script(shape, [](Script& script) {
+    Leap leap(script);
+    leap.lose_the_primary();
+    leap.write_meanwhile();
+    leap.return_with_a_gap();
+    Script::power_off(leap.old);
+    leap.write_meanwhile();
+    script.sql("INSERT INTO papers SELECT repeat(md5(random()::text), 220) FROM generate_series(1, 800)");
+    Host& other = leap.whole_standby();
+    Script::power_off(other);
+    const Host& primary = script.shard.primary();
+    (void)Script::try_sql(primary, "UPDATE stock SET filler = repeat('z', 700)", 5s);
+    leap.held = false;
+    script.start(leap.old);
+    script.sql("INSERT INTO papers VALUES ('saved by n1')");
+    script.start(other);
+    leap.check_the_end();
+    end_run();
+  });
+}
+
 TEST(Leap, WritesThatOnlyItSavedOutliveThePrimarysDisk) {
   play_leap(3, [](Leap& leap) {
     Host& primary = leap.script.await_primary();

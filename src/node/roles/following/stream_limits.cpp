@@ -32,8 +32,8 @@ Lsn StreamLimits::horizon(Lsn own_end) const {
 
 // Replay needs room for new pages before any log can go. So missed log must not take the disk ahead of it.
 // Nor may it leave a crash more than `redo_distance` to replay. Once the node serves, flow control sees to
-// that.
-Lsn StreamLimits::disk_limit(Lsn redo, Lsn timeline_start) const {
+// that. With a gap, replay may wait for a page that leaves the primary only after this node's flush.
+Lsn StreamLimits::disk_limit(Lsn redo, Lsn timeline_start, bool has_gap) const {
   const Lsn saved = link_.heard_saved();
   if (node_.storage.log().end() >= saved) return Lsn::max();  // Replay may be waiting for this flush.
   if (saved <= timeline_start) return Lsn::max();  // So may the election, and no log goes before that ends.
@@ -41,7 +41,7 @@ Lsn StreamLimits::disk_limit(Lsn redo, Lsn timeline_start) const {
   const Lsn replayed = instance ? instance->replayer().replayed().get() : redo;
   const std::uint64_t room = node_.storage.log().disk_room().for_writes.bytes_since(replayed);
   if (instance) redo = ReplayTarget(instance->cache()).redo();
-  const Lsn recoverable = admission_.serving() ? Lsn::max() : redo + node_.config.redo_distance;
+  const Lsn recoverable = admission_.serving() || has_gap ? Lsn::max() : redo + node_.config.redo_distance;
   return std::max(std::min(replayed + room / kRoomForEachUnreplayedByte, recoverable),
                   replayed + kLeastUnreplayedBytes);
 }

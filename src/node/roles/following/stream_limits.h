@@ -15,7 +15,7 @@ class StreamLimits {
   // `redo` is the redo pointer when the stream began. It stands in while the cache is closed.
   [[nodiscard]] StandbyReport report(Lsn redo);
   [[nodiscard]] Lsn horizon(Lsn own_end) const;
-  [[nodiscard]] Lsn disk_limit(Lsn redo, Lsn timeline_start) const;
+  [[nodiscard]] Lsn disk_limit(Lsn redo, Lsn timeline_start, bool has_gap) const;
 
  private:
   [[nodiscard]] Lsn oldest_snapshot(txn::Database& database);
