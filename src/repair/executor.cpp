@@ -258,7 +258,10 @@ Result<> Repair::finish() {
       state.consistency_point = {};
       state.resync_mark.reset();
       state.note_whole();
-      state.gap_from.reset();
+      // It has every page now. But were it to lead before the log that it skipped is archived, it would leave
+      // a hole there.
+      const bool lacks_log = state.gap_from && primary_.archived.value_or(Lsn::max()) < state.log_start;
+      state.gap_from = lacks_log ? std::optional(replay_start) : std::nullopt;
     }
     state.condition = Condition::kSound;
     state.consistency_point = std::max(state.consistency_point, copied_.consistency_point);

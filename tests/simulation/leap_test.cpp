@@ -452,6 +452,12 @@ TEST(Leap, ItIsNotWholeBeforeTheLogThatItSkippedIsArchived) {
     leap.held = false;
     leap.return_with_a_gap();
     script.keep("n1 is not whole", [&] { return leap.old.has_gap(); }, 10s);
+
+    // That gives it every page, but not the log.
+    leap.old.on_status = {};
+    must("a resync", script.command("resync", leap.old, [](Node& node) { return node.resync({}); }));
+    script.await_health();
+    script.keep("n1 is not whole after a resync", [&] { return leap.old.has_gap(); }, 10s);
     script.set_repository_away(false);
     leap.check_the_end();
     end_run();
