@@ -477,5 +477,28 @@ TEST(Leap, ItCatchesUpFirstIfNoOtherStandbyCouldLead) {
   });
 }
 
+TEST(Leap, AWholeCopyStaysOutsideThePrimarysZone) {
+  Shape shape = shape_of(4);
+  shape.zones = {"b", "a", "a", "c"};
+  play_script(shape, [](Script& script) {
+    Leap leap(script);
+    leap.lose_the_primary();
+    script.await_health();
+    Host& last = script.node("n4");
+    if (&script.shard.primary() == &last)
+      must("a switchover",
+           script.command("switchover", last, [](Node& node) { return node.switchover("n2"); }));
+    leap.write_meanwhile();
+    leap.return_with_a_gap();
+    Script::power_off(last);
+    leap.write_meanwhile();
+    leap.leapers.insert(&last);
+    script.start(last);
+    script.await_health();
+    if (last.has_gap()) broken("wrong outcome", "n4 leapt, and left every whole copy in one zone");
+    end_run();
+  });
+}
+
 }  // namespace
 }  // namespace tideline::simulation

@@ -8,6 +8,7 @@
 #include "repair/leap.h"
 #include "replication/page_service.h"
 #include "runtime/backoff.h"
+#include "shard/sync_set.h"
 
 namespace tideline {
 namespace {
@@ -25,7 +26,8 @@ Lsn held_by_other_members(const FollowingNode& node, const NodeReport& leader) {
   return held;
 }
 
-// A node with a gap cannot lead, so the shard must survive the loss of its primary without it.
+// A node with a gap cannot lead, so the shard must survive the loss of its primary without it, and that
+// of the primary's zone.
 Result<> require_successor(const FollowingNode& node, const LeaderLink& link) {
   const ShardRecord record = *node.links.records.known();
   const Canvass answers = node.links.peers->canvass(
@@ -33,8 +35,8 @@ Result<> require_successor(const FollowingNode& node, const LeaderLink& link) {
   const auto could_lead = [&](const NodeReport& other) {
     return other.serving && other.sound && other.hears_primary && !other.lacks_pages &&
            other.history == link.primary().history &&
-           std::ranges::count(link.last_report().behind, other.name) == 0 && !record.is_barred(other.name) &&
-           !record.is_newcomer(other.name);
+           std::ranges::count(link.last_report().behind, other.name) == 0 &&
+           may_be_sync(record, link.leader().name, other.name);
   };
   if (!link.last_report().lacks_pages && std::ranges::any_of(answers.reports, could_lead)) return {};
   return fail(ErrorCode::kUnavailable, "no other standby that could lead is whole and current");
