@@ -41,7 +41,7 @@ The archive trails by a second or two, which at peak would be half a GB more to 
 
 | It meets | What happens |
 |---|---|
-| A second failover | It reports that it is not sound, and never claims. It can follow, so the winner need not start alone. The fill goes on from the new primary, with the same list |
+| A second failover | It reports that it is not sound, and never claims. It can follow, so the winner need not start alone. The fill goes on from the new primary, with the pages that both have listed |
 | The loss of a source | The source is the primary. Without one, reads of the gap wait, and then fail |
 | All other nodes down | It waits for them. If all their disks are lost, the shard is restored from the repository, although this node's older pages could have spared some of that work. So it leaps only beside a primary and a whole standby |
 | A rollback | It cannot prepare one. It follows by the usual rewind: versions name the copies that are past the target, a read of its pages finds those whose versions a crash lost, and the gap stays. A target before *F* leaves no true gap, and the list is then merely too long |

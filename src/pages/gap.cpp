@@ -12,12 +12,16 @@ std::uint64_t bit_of(PageId page) { return std::uint64_t{1} << number_of(page) %
 
 }  // namespace
 
+std::uint64_t Gap::lacking_in(std::uint64_t word) const {
+  const Bits& bits = lacking_ ? *lacking_ : filled_;
+  const auto found = bits.find(word);
+  const std::uint64_t set = found != bits.end() ? found->second : 0;
+  return lacking_ ? set : ~set;
+}
+
 bool Gap::lacks(PageId page) const {
   const MutexLock lock(mutex_);
-  const Bits& bits = lacking_ ? *lacking_ : filled_;
-  const auto word = bits.find(word_of(page));
-  const bool is_set = word != bits.end() && (word->second & bit_of(page)) != 0;
-  return is_set == lacking_.has_value();
+  return (lacking_in(word_of(page)) & bit_of(page)) != 0;
 }
 
 std::uint64_t Gap::pages_left() const {
@@ -42,9 +46,10 @@ void Gap::narrow_to(std::span<const PageRange> changed) {
     for (PageId page = first; page < first + count; page = page + 1) lacking[word_of(page)] |= bit_of(page);
   }
   const MutexLock lock(mutex_);
-  if (lacking_) return;
+  // An earlier list may have named more, such as changes that a failover has since discarded.
+  left_ = 0;
   for (auto& [word, bits] : lacking) {
-    if (const auto filled = filled_.find(word); filled != filled_.end()) bits &= ~filled->second;
+    bits &= lacking_in(word);
     left_ += static_cast<std::uint64_t>(std::popcount(bits));
   }
   lacking_ = std::move(lacking);

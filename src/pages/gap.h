@@ -49,6 +49,8 @@ class Gap {
  private:
   using Bits = boost::unordered_flat_map<std::uint64_t, std::uint64_t>;  // A word for each 64 pages.
 
+  [[nodiscard]] std::uint64_t lacking_in(std::uint64_t word) const REQUIRES(mutex_);
+
   const Lsn from_;
   std::atomic<bool> open_;
   std::atomic<Lsn> newest_copy_;

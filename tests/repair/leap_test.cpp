@@ -29,6 +29,23 @@ class OpenFolder final : public DataFolder {
   TestStorage& storage_;
 };
 
+// Its list also names a page that its successor finds unchanged, as one with a change that is never saved.
+class ListsOneMore final : public PageSource {
+ public:
+  explicit ListsOneMore(PageSource& source) : source_(source) {}
+  Result<CopyStart> begin(Lsn at_least) override { return source_.begin(at_least); }
+  Result<std::vector<PageRange>> changed_since(Lsn /*since*/) override {
+    return std::vector{PageRange{kMoving.first, kMoving.count + 1}};
+  }
+  Result<Lsn> read(std::span<const PageId> /*pages*/, ByteSpan /*into*/) override {
+    return fail(ErrorCode::kUnavailable, "it has crashed");
+  }
+  Result<std::vector<Digest>> digest(PageRange range) override { return source_.digest(range); }
+
+ private:
+  PageSource& source_;
+};
+
 class Leaping : public testing::Test {
  protected:
   // Every page has a patch. Most change again in the gap, in the same places.
@@ -115,6 +132,13 @@ TEST_F(Leaping, ACopyThatACrashToreIsCopiedAgain) {
   damage_page_on_disk(node_, kMoved);
   node_.open();
   must(fill());
+  expect_the_primarys_pages();
+}
+
+TEST_F(Leaping, TheNextPrimaryFillsTheGapThoughItsListIsShorter) {
+  ListsOneMore former(primary_.cache->source());
+  ASSERT_FALSE(fill_gap(*node_.control, *node_.cache, former, Lsn::max, {}));
+  ASSERT_TRUE(fill());
   expect_the_primarys_pages();
 }
 
