@@ -34,12 +34,12 @@ Result<> check_choice(const Survey& survey, const NodeView& node, bool accept_da
 }
 
 // Right pages come first, since log can be fetched. Then the best log, so that the least has to be. A barred
-// node is the last resort.
+// node is the last resort, but for one with a gap, which can only say why it refuses.
 Result<const NodeView*> choose_successor(const Survey& survey, bool accept_data_loss) {
   const auto merit = [&](const NodeView& node) {
-    return std::tuple(!survey.record || !survey.record->is_barred(node.member.name), vetting_of(survey, node),
-                      node.status.at("timeline").get<std::uint64_t>(), node.position("flushed_lsn"),
-                      node.serves());
+    return std::tuple(!node.has_gap(), !survey.record || !survey.record->is_barred(node.member.name),
+                      vetting_of(survey, node), node.status.at("timeline").get<std::uint64_t>(),
+                      node.position("flushed_lsn"), node.serves());
   };
   const NodeView* best = nullptr;
   for (const NodeView& node : survey.nodes) {

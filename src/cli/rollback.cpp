@@ -229,7 +229,8 @@ Result<Member> choose_leader(const Survey& survey, const ShardRecord& record, co
   });
   if (standbys.empty()) return primary;
   const NodeView best = std::ranges::min(standbys, {}, [&](const NodeView& node) {
-    return std::tuple(!node.serves(), record.is_barred(node.member.name), record.is_sync(node.member.name));
+    return std::tuple(!node.serves(), node.has_gap(), record.is_barred(node.member.name),
+                      record.is_sync(node.member.name));
   });
   if (best.serves()) return best.member;
   return fail(ErrorCode::kUnavailable,

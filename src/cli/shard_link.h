@@ -31,6 +31,8 @@ struct NodeView {
     return answers() ? status.value("state", "") : mistrust ? "unknown" : "down";
   }
   [[nodiscard]] bool serves() const { return state() == "primary" || state() == "standby"; }
+  // It has skipped log, and cannot lead until it is whole.
+  [[nodiscard]] bool has_gap() const { return answers() && status.value("has_gap", false); }
   // Zero for a silent node.
   [[nodiscard]] Lsn position(const char* field) const;
   [[nodiscard]] std::optional<ShardRecord> remembered_record() const;

@@ -122,7 +122,7 @@ class RunningNode final : public Node {
     status.strays = links_.strays.recent();
     if (const auto disk = tightest_disk(config_.data_dir, LogOptions().reserve_bytes))
       status.disk_free_bytes = disk->free_bytes;
-    describe_origin(status);
+    describe_lacking_pages(status);
     status.pages_vetted = pages_are_vetted();
     if (const auto instance = service_.replaying.borrow()) {
       status.pages = instance->cache().statistics();
@@ -364,8 +364,10 @@ class RunningNode final : public Node {
   }
 
   // An open cache knows better how much is absent.
-  void describe_origin(NodeStatus& status) {
-    const Origin origin = storage_.control().state().origin.value_or(Origin());
+  void describe_lacking_pages(NodeStatus& status) {
+    const ControlState state = storage_.control().state();
+    const Origin origin = state.origin.value_or(Origin());
+    status.has_gap = state.gap_from.has_value();
     status.read_only = origin.read_only;
     status.pages.absent_bytes = origin.page_count * kPageBytes;
     if (origin.page_count > 0) status.fetch_error = storage_.origin().trouble();

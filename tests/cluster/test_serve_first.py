@@ -1,5 +1,6 @@
 """An old primary that is far behind serves at once, and copies the pages that changed behind that."""
 
+import signal
 import threading
 from contextlib import suppress
 
@@ -9,10 +10,30 @@ from harness import STEADY, eventually, position, sql
 BOOKS = "SELECT sum(balance), count(*), sum(length(note)) FROM accounts"
 
 
-def test_it_serves_first_and_still_tells_what_it_discarded(new_shard):
-    shard = new_shard().up(settings=[STEADY])
+def open_accounts(shard):
     shard.sql("CREATE TABLE accounts (id int PRIMARY KEY, balance int, note text)")
     shard.sql("INSERT INTO accounts SELECT n, 0, repeat('a', 500) FROM generate_series(1, 5000) n")
+
+
+def return_with_a_gap(shard, name):
+    """The stopped node misses a change of every account, and then serves without becoming whole."""
+    shard.sql("UPDATE accounts SET balance = id % 2 * 2 - 1, note = repeat('b', 400)")
+    missed = shard.saved()
+
+    def nobody_else_needs_it():
+        holders = shard.node(shard.primary())["log"]["held_by"]
+        others = [each for each in holders if each["holder"] not in (f"standby {name}", "checkpoint")]
+        return all(position(each["from_lsn"]) >= missed for each in others)
+
+    eventually(f"only {name} lacks that log", nobody_else_needs_it)
+    shard.run("cluster", "start", name, env={"TIDELINE_FAULTS": "leap.by_size=fail,gap.before_whole=fail"})
+    shard.await_state(name, "standby")
+    assert shard.node(name)["last_rejoin"]["whole_seconds"] is None
+
+
+def test_it_serves_first_and_still_tells_what_it_discarded(new_shard):
+    shard = new_shard().up(settings=[STEADY])
+    open_accounts(shard)
     conninfo = shard.conninfo("n1")
     shard.run("pause")
     shard.await_replay()
@@ -33,19 +54,7 @@ def test_it_serves_first_and_still_tells_what_it_discarded(new_shard):
         shard.await_state(name, "catching_up")
     shard.run("failover", "--accept-data-loss")
     shard.run("resume")
-    shard.sql("UPDATE accounts SET balance = id % 2 * 2 - 1, note = repeat('b', 400)")
-    missed = shard.saved()
-
-    def nobody_else_needs_it():
-        holders = shard.node(shard.primary())["log"]["held_by"]
-        others = [each for each in holders if each["holder"] not in ("standby n1", "checkpoint")]
-        return all(position(each["from_lsn"]) >= missed for each in others)
-
-    eventually("only n1 lacks that log", nobody_else_needs_it)
-    faults = "leap.by_size=fail,gap.before_whole=fail"
-    shard.run("cluster", "start", "n1", env={"TIDELINE_FAULTS": faults})
-    shard.await_state("n1", "standby")
-    assert shard.node("n1")["last_rejoin"]["whole_seconds"] is None
+    return_with_a_gap(shard, "n1")
     assert shard.sql(BOOKS, node="n1") == [(0, 5000, 5000 * 400)]
     assert shard.node("n1")["absent_bytes"] > 0
     assert "not whole yet" in shard.run("status").stdout
@@ -61,3 +70,20 @@ def test_it_serves_first_and_still_tells_what_it_discarded(new_shard):
     shard.run("compare")
     shard.run("switchover", "--to", "n1")
     assert shard.sql(BOOKS) == [(0, 5000, 5000 * 400)]
+
+
+def test_a_failover_passes_over_a_standby_with_a_gap(new_shard):
+    shard = new_shard().up(settings=[STEADY])
+    open_accounts(shard)
+    shard.run("pause")
+    shard.await_replay()
+    shard.kill("n2")
+    return_with_a_gap(shard, "n2")
+    shard.await_sync_set("n2", "n3")
+    shard.signal("n3", signal.SIGSTOP)
+    shard.sql("UPDATE accounts SET note = repeat('c', 300)")
+    shard.kill("n1")
+    shard.signal("n3", signal.SIGCONT)
+    shard.run("failover")
+    assert shard.primary() == "n3"
+    assert shard.sql(BOOKS) == [(0, 5000, 5000 * 300)]

@@ -55,13 +55,13 @@ void add_work(Metrics& metrics, const NodeStatus& status, const Holdups& holdups
   const auto left = [](const WorkProgress& work) {
     return work.bytes_total - std::min(work.bytes_done, work.bytes_total);
   };
-  const bool has_gap = status.last_rejoin && !status.last_rejoin->whole_after;
   std::uint64_t of_backups = 0;
   for (const auto& [id, work] : status.running_backups) of_backups += left(work);
   for (const auto& [work, bytes] :
        {std::pair{"backup", of_backups},
-        {"repair", has_gap ? status.pages.absent_bytes : left(status.copy.value_or(WorkProgress()))},
-        {"restore", status.read_only || has_gap ? 0 : status.pages.absent_bytes}})
+        {"repair", status.has_gap && !status.copy ? status.pages.absent_bytes
+                                                  : left(status.copy.value_or(WorkProgress()))},
+        {"restore", status.read_only || status.has_gap ? 0 : status.pages.absent_bytes}})
     metrics.add("copy_left_bytes", "What running work has yet to copy.", bytes, Label{"work", work});
 }
 

@@ -249,6 +249,7 @@ Json json_of(const NodeStatus& status) {
       {"pages_vetted", status.pages_vetted},
       {"fetch_error", text_or_null(status.fetch_error)},
       {"read_only", status.read_only},
+      {"has_gap", status.has_gap},
       {"sessions", status.sessions},
       {"history", history_of(status)},
       {"log", log_of(status)},

@@ -119,6 +119,7 @@ struct NodeStatus {
   bool lacks_second_repo = false;  // The shard has one, and this node's file does not.
   PageStatistics pages{};
   bool read_only = false;
+  bool has_gap = false;       // See pages/gap.h.
   bool pages_vetted = false;  // See duties/page_vetting.h.
   std::string fetch_error;    // See OriginLink::trouble().
   KeptStatistics kept_log;
