@@ -3,12 +3,15 @@
 import time
 
 import psycopg
+import pytest
 from harness import STEADY, eventually, position
 
 MIB = 1 << 20
 
 
-def test_a_long_absence_is_made_up_by_copying_changed_pages(new_shard):
+@pytest.mark.parametrize("updates, event", [(400, "follow.copied_pages"), (1000, "gap.closed")])
+def test_a_long_absence_is_made_up_by_copying_changed_pages(new_shard, updates, event):
+    """Past 128 MiB of missed log, the node serves before it copies."""
     shard = new_shard()
     shard.up(settings=["redo_distance=8MiB"])
     shard.sql("CREATE TABLE receipts (id bigint PRIMARY KEY, body bytea NOT NULL)")
@@ -17,12 +20,13 @@ def test_a_long_absence_is_made_up_by_copying_changed_pages(new_shard):
     shard.kill("n3")
     time.sleep(2)  # For a second, the lost standby's last report keeps old versions from being reused.
     with psycopg.connect(shard.conninfo(), autocommit=True) as connection:
-        for _ in range(1000):
+        for _ in range(updates):
             connection.execute("UPDATE receipts SET body = gen_random_bytes(1024)")
     shard.await_archive()
 
     shard.run("cluster", "start", "n3")
-    shard.await_state("n3", "standby")
+    shard.run("status", "--wait", "60s")
+    assert f"event={event}" in (shard.dir / "n3.log").read_text()
     rejoin = shard.node("n3")["last_rejoin"]
     assert rejoin["method"] == "replay" and 0 < rejoin["bytes_copied"] < 100_000_000
     shard.await_replay()

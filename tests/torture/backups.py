@@ -19,7 +19,7 @@ import psycopg
 
 from .clients import Load, Reader, Watchdog, connect
 from .record import Event, lsn_text, position
-from .shard import Observer, Shard, Stuck, fault_points, is_whole
+from .shard import Observer, Shard, Stuck, all_serve, fault_points
 from .turnover import Turnover, differences
 
 
@@ -40,7 +40,7 @@ class Restorer:
 
     def at_position(self, offset: int) -> Target:
         samples = [(position(sample["saved_lsn"]), sample) for sample in self.observer.samples]
-        earliest = [sample["began"] for saved, sample in samples if saved <= offset and is_whole(sample)]
+        earliest = [sample["began"] for saved, sample in samples if saved <= offset and all_serve(sample)]
         latest = [sample["ended"] for saved, sample in samples if saved >= offset]
         between = (max(earliest, default=-math.inf), min(latest, default=math.inf))
         return Target(["--to-lsn", lsn_text(offset)], between, offset)

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from .check_commits import Violation
 from .check_progress import check_progress
 from .record import Event, Events, position
-from .shard import SERVING, is_whole
+from .shard import SERVING, all_serve
 
 # What a client may be told while nodes fail: a lost connection, a conflict, a refusal, or a shutdown.
 EXPECTED_ERRORS = ("08", "25006", "40", "53100", "57", "72000")
@@ -136,7 +136,7 @@ def check_failed_backups(events: Events) -> Iterator[Violation]:
         meanwhile = [s for s in events["status"] if s["ended"] >= began and s["began"] <= ended]
         around = before + meanwhile + after
         shapes = {(sample["timeline"], *(n["pid"] for n in sample["nodes"].values())) for sample in around}
-        steady = len(shapes) == 1 and all(map(is_whole, around))
+        steady = len(shapes) == 1 and all(map(all_serve, around))
         if steady and not faulty and "injected fault" not in command["errors"]:
             yield "backup failed", f"{command}"
 

@@ -142,9 +142,15 @@ def node_facts(node: Event) -> Event:
     return facts
 
 
-def is_whole(sample: Event) -> bool:
+def all_serve(sample: Event) -> bool:
     states = [node["state"] for node in sample["nodes"].values()]
     return bool(sample["primary"]) and states.count("primary") == 1 and set(states) <= set(SERVING)
+
+
+def is_whole(sample: Event) -> bool:
+    """A standby may serve while it still copies pages."""
+    rejoins = [node["last_rejoin"] or {} for node in sample["nodes"].values()]
+    return all_serve(sample) and all(rejoin.get("whole_seconds", 0) is not None for rejoin in rejoins)
 
 
 @functools.cache
