@@ -24,7 +24,11 @@ A sequence that only feeds `bigint` columns leaps by 2^40, which is ten months a
 
 We had ruled the last out, because the reader of 0.4.0's log depends on the page's layout. That was a wrong guess: a second entry leaves the first in its place, and 0.6.0 passes over it.
 The limits name the archived number and not the leap's end, which would take a look at every table for each range.
-A leap moves that number along, so a loss leaps once more for each earlier loss that it may give up, which [the list of breaks](list-of-breaks.md) counts. Where that list has overflowed, each timeline counts. Any other move, such as past a rollback's numbers, counts as a `setval`.
+A leap moves that number along, so a loss must repeat the leaps of each earlier loss that it may give up. Any other move, such as past a rollback's numbers, counts as a `setval`.
+We first counted one leap for each entry of [the list of breaks](list-of-breaks.md). That was wrong, since a loss may itself leap several times: the third of three losses then gave the second's numbers again.
+Recording each count would need a new field in the shard's record. So where the log lacks any loss, each timeline that it lacks counts for three leaps, which no loss exceeds.
+
+**A record of 0.6.0** has no limits. We first took its number for archived, which gave the next primary a whole leap on top of what 0.6.0 had drawn. Now the leap counts from the sequence's first value until that record is archived.
 
 **Under load** the archive never has the newest range. So a sequence also remembers one earlier record, and moves on when that is archived. It never waits while the archive lags by less than half a leap. A draw costs one more comparison.
 
@@ -52,5 +56,13 @@ No wait helps, since the loss takes every witness that could be waited for. All 
 
 A sequence whose creation is lost gives nothing twice, since it no longer exists. Its namesake starts afresh, as it does after any `DROP SEQUENCE`.
 
-The same holds for a loss whose own leap is lost, together with every record of that loss: the next leaps as the first did. Here a wait would help, of the first number after each loss for the archive.
-We did that by accident, and took it out: an operator who has given up the repository too could then take no payment until there was a new one.
+## Forgotten losses
+
+If a loss's leap is lost together with every record of that loss, the next loss may leap just as the first did.
+
+| Option | Outcome |
+|---|---|
+| The first number after each loss waits for the archive | Built by accident, and taken out. An operator who has given up the repository too could take no payment until there was a new one |
+| **`recover-etcd` leaps once more** | Chosen. It covers one forgotten `failover`, with or without a repository, and nothing waits. No fixed count covers a forgotten loss of its own kind, since both runs are then equal |
+| The leap grows with the time of day | It would rest on clocks, and bind neither `setval` nor a short sequence. Not built |
+| The repository notes each loss before it is accepted | It would help only where the repository answers then, and fails before the first upload a second later. Not built |

@@ -134,6 +134,25 @@ def test_a_second_loss_leaps_past_the_leap_that_it_gives_up(lone_node):
         assert min(given) > max(earlier)
 
 
+def test_a_loss_leaps_past_an_earlier_one_that_leapt_more_than_once(lone_node):
+    lone_node.sql(TABLE)
+    lone_node.await_archive()
+    (lone_node.dir / "repo").rename(lone_node.dir / "away")
+    lone_node.snapshot("n1", "oldest")
+    given = lone_node.sql(DRAW)
+    for turn, copy in enumerate(("oldest", "after-0", "oldest")):
+        crash(lone_node, "n1")
+        shutil.rmtree(lone_node.dir / "n1")
+        shutil.copytree(lone_node.dir / copy, lone_node.dir / "n1")
+        lone_node.run("cluster", "start", "n1")
+        eventually("it waits", lambda: "--accept-data-loss" in lone_node.reason("n1"))
+        lone_node.run("failover", "--accept-data-loss", "--without-repository")
+        lone_node.primary()
+        lone_node.snapshot("n1", f"after-{turn}")
+        earlier, given = given, lone_node.sql(DRAW, node=lone_node.primary())
+        assert min(given) > max(earlier)
+
+
 @pytest.mark.parametrize("lost", ["unarchived", "damaged"])
 def test_sequences_leap_once_past_log_that_a_rollback_cannot_read(lone_node, lost):
     shard = lone_node

@@ -179,6 +179,64 @@ TEST(Sequences, GoOnAfterTheirLeapWithoutTheArchive) {
   });
 }
 
+// The repository hears of none of these losses, and n3 comes to each with the same old disk.
+class RepeatedLosses {
+ public:
+  explicit RepeatedLosses(Script& script) : script_(script), left_(script.node("n3")) {
+    script.sql("CREATE SEQUENCE s");
+    script.sql("SELECT nextval('s')");
+    pass(1min);  // Nodes store how far the archive reaches only now and then.
+    leave_n3_and_the_archive_behind(script);
+    old_ = Script::copy_of(left_);
+    for (const char* name : {"n1", "n2"}) Script::power_off(script.node(name));
+  }
+
+  void by_failover() {
+    accept([](Node& node) -> Result<> {
+      TRY(node.failover(Losses{.members = {"n1", "n2"}, .repository = true}, {}));
+      return {};
+    });
+  }
+
+  void with_etcd() {
+    script_.shard.etcd.go_back_to({});
+    accept([](Node& node) -> Result<> {
+      TRY(node.recover_record({.members = {"n1", "n2"}, .repository = true}, true));
+      return {};
+    });
+  }
+
+ private:
+  void accept(Result<> (*command)(Node&)) {
+    Script::put_back(left_, {old_.disk.copy(), old_.marks.copy()});
+    script_.start(left_);
+    script_.await("the loss is accepted",
+                  [&] { return script_.command("loss", left_, command).has_value(); });
+    Host& newcomer = script_.node("n2");
+    if (script_.shard.record().member("n2") != nullptr) {
+      Script::put_back(newcomer, {});
+      script_.start(newcomer);
+    }
+    require_next_past(script_, given_);
+    given_ = number_in(script_.sql("SELECT nextval('s')"));
+    Script::power_off(left_);
+    Script::power_off(newcomer);
+  }
+
+  Script& script_;
+  Host& left_;
+  MachineCopy old_;
+  std::int64_t given_ = 0;
+};
+
+TEST(Sequences, PassTheLeapOfALossThatEtcdAndEveryNodeHaveForgotten) {
+  play_script({}, [](Script& script) {
+    RepeatedLosses losses(script);
+    losses.by_failover();
+    losses.with_etcd();
+  });
+}
+
 TEST(Sequences, DoNotLeapForARollbackThat040Recorded) {
   play_script({}, [](Script& script) {
     script.sql("CREATE SEQUENCE s");

@@ -15,6 +15,9 @@ namespace {
 constexpr Format kFormat{"TLLOSNUM", 1};  // The numbers of each loss, sized.
 constexpr Duration kWaitForSaving = 30s;
 constexpr Duration kWaitForAnswer = 2 * kWaitForSaving;
+// Nothing records how often a loss has leapt. But none leaps more than this for each timeline between its log
+// and itself: once for itself, once for an unfinished leap, and once for a forgotten loss.
+constexpr std::uint64_t kMostLeapsPerTimeline = 3;
 
 Result<Bytes> read_kept(const Path& path) {
   const Result<Bytes> sealed = read_file(path);
@@ -37,15 +40,41 @@ void forget(const Path& path) {
   if (remove_file(path)) (void)sync_directory(path.parent_path());
 }
 
+// The number of the log's last timeline, of those up to `last`.
+std::uint64_t reached_by(const History& history, std::uint64_t last) {
+  std::uint64_t reached = 0;
+  for (const History::Entry& entry : history.entries()) {
+    if (entry.timeline.number <= last) reached = entry.timeline.number;
+  }
+  return reached;
+}
+
+// The log may end among the first records of its last timeline, which are those of a leap.
+std::uint64_t count_unfinished_leap(const Breaks& breaks, std::uint64_t reached) {
+  return breaks.count_losses(std::max<std::uint64_t>(reached, 1) - 1, reached);
+}
+
+// `recover-etcd` has only the nodes' word. Any timeline between the log's and the `loss` may have begun with
+// another loss, and one more may have had the very number that this one now has.
+std::uint64_t count_forgotten_leaps(const History& history, const Breaks& breaks, std::uint64_t loss) {
+  const std::uint64_t reached = reached_by(history, loss - 1);
+  return count_unfinished_leap(breaks, reached) + kMostLeapsPerTimeline * (loss - 1 - reached) + 1;
+}
+
+// Whether `recover-etcd` may have recorded it. That starts no timeline of its own.
+bool may_be_recovery(const History& history, const ShardRecord& claim, std::uint64_t loss) {
+  if (loss <= claim.timeline.number) return reached_by(history, loss) != loss;
+  const Incarnation led = claim.seat(claim.primary).incarnation;
+  return led == Incarnation::kNone || led == kAbsent;
+}
+
 }  // namespace
 
 std::uint64_t count_lost_leaps(const History& history, const Breaks& breaks, std::uint64_t last_served) {
-  std::uint64_t reached = 0;
-  for (const History::Entry& entry : history.entries()) {
-    if (entry.timeline.number <= last_served) reached = entry.timeline.number;
-  }
-  // The log may end among the first records of its last timeline, which are those of a leap.
-  return breaks.count_losses(std::max<std::uint64_t>(reached, 1) - 1, last_served);
+  const std::uint64_t reached = reached_by(history, last_served);
+  const bool lacks_a_loss = breaks.count_losses(reached, last_served) > 0;
+  return count_unfinished_leap(breaks, reached) +
+         (lacks_a_loss ? kMostLeapsPerTimeline * (last_served - reached) : 0);
 }
 
 Result<> keep_lost_numbers(Storage& storage, const ShardRecord& record, Lsn fork) {
@@ -114,14 +143,15 @@ Result<> leave_lost_numbers_behind(Storage& storage, txn::Database& database, co
   // 0.4.0 recorded a rollback as a loss and a restore, and no release since has leapt for that.
   const bool is_old_rollback = last.timeline.id == 0 && last.timeline.number == claim.last_restore();
   const std::uint64_t loss = last.kind == Break::Kind::kLoss && !is_old_rollback ? last.timeline.number : 0;
-  // `recover-etcd` records the timeline of the best log that is left. Any between that and the loss may have
-  // begun with another loss, of which its list knows nothing.
   const std::uint64_t recorded = claim.timeline.number;
-  const Incarnation led = claim.seat(claim.primary).incarnation;
-  const bool is_recovered = (led == Incarnation::kNone || led == kAbsent) && loss > recorded;
-  TRY(sql::leap_past_lost_numbers(
-      database, loss, loss > recorded,
-      count_lost_leaps(log.history(), claim.breaks, recorded) + (is_recovered ? loss - 1 - recorded : 0)));
+  std::uint64_t lost_leaps = 0;
+  if (const History history = log.history(); loss != 0) {
+    // No client was in between the loss and a leap that this log has yet to make.
+    lost_leaps = may_be_recovery(history, claim, loss)
+                     ? count_forgotten_leaps(history, claim.breaks, loss)
+                     : count_lost_leaps(history, claim.breaks, std::min(recorded, loss - 1));
+  }
+  TRY(sql::leap_past_lost_numbers(database, loss, loss > recorded, lost_leaps));
 
   const Path path = storage.control().data_dir() / data_folder::kLostNumbers;
   const Result<Bytes> kept = read_kept(path);
