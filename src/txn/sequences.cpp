@@ -98,6 +98,10 @@ struct Sequences::Entry {
         const Lsn until = found->limits->has_open_change ? database.cache.log().end() : logged_at;
         archived.emplace(found->limits->numbers, found->state.last, until);
         reserved = found->limits->reserved;
+      } else if (found && guarded != nullptr && database.options.archived() != Lsn()) {
+        // 0.6.0 wrote it, and did not say how much of the leap it had used.
+        const std::int64_t first = guarded->increment > 0 ? guarded->min : guarded->max;
+        archived.emplace(ArchivedNumbers::Limits{.least = first}, found->state.last, logged_at);
       }
     }
     if (guarded != nullptr && !archived) archived.emplace(state ? state->last : guarded->start);

@@ -88,6 +88,31 @@ TEST_F(LeapsTest, TheLongLeapCountsOnlyOnceItsColumnsAreArchived) {
   EXPECT_EQ(waits_of("SELECT setval('checked_id_seq', 5000000000)"), 1);
 }
 
+TEST(LeapsAfterAnUpgrade, WhatAnEarlierReleaseDrewCountsUnlessItIsArchived) {
+  for (const bool is_archived : {true, false}) {
+    // Without an archive, records have no limits, like those of 0.6.0.
+    IdleArchive archive{.archived = Lsn::max()};
+    TestNode node({}, {.archived = [&] { return archive.archived.load(); },
+                       .hurry_archive =
+                           [&] {
+                             ++archive.waits;
+                             archive.archived = node.storage.cache->log().end();
+                           }});
+    node.lead();
+    TestSession{node}("CREATE SEQUENCE s MAXVALUE 999999; CREATE TABLE payments (id bigserial)");
+    const Lsn before = node.storage.cache->log().end();
+    TestSession{node}("SELECT setval('s', 6000), setval('payments_id_seq', 5000000000); CREATE TABLE t ()");
+    const Lsn after = node.storage.cache->log().end();
+    node.restart();
+    archive.archived = is_archived ? after : before;
+    TestSession sql(node);
+    EXPECT_EQ(sql("SELECT nextval('s'), nextval('payments_id_seq')"), "6001|5000000001");
+    EXPECT_EQ(archive.waits, 0);
+    EXPECT_EQ(sql("SELECT setval('s', 12000)"), "12000");
+    EXPECT_EQ(archive.waits, is_archived ? 0 : 1);
+  }
+}
+
 TEST_F(LeapsTest, ATemporarySequenceNeverWaits) {
   given("CREATE TEMPORARY TABLE scratch (id smallserial)");
   EXPECT_EQ(waits_of("INSERT INTO scratch SELECT FROM generate_series(1, 5000)"), 0);
