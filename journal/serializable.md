@@ -50,6 +50,9 @@ The random schedules found one hole in about 30 runs. A statement waited for a r
 We had thought that the first read would cover a row found gone. Now a statement that has acted on two moments always conflicts.
 Reading the code found another: a foreign key's check depends on its parent's partitions, which no statement names.
 
+A later test of 70 kinds of read found that enums, domains and the names of schemas were not compared, and that a read through the transaction's own new index was lost with a rollback to a savepoint.
+It also held each catalog that it had used, which came to 570 MiB for 600 statements beside 2,000 tables, and 3 MiB of reads that no budget counted. Now it holds one catalog, and all reads share 256 MiB.
+
 Three kinds of write skew, raced on tables larger than the cache, left no anomaly in 61,000 transactions. At `REPEATABLE READ` they left 2,740 within three seconds.
 
 Nineteen omissions were tried one at a time, and each failed a test: every kind of read, the helpers' reads, the merge, each of the four waits, and the checks of definitions and before an error.

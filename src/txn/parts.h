@@ -62,6 +62,7 @@ struct Database::Parts {
   std::atomic<Lsn> standby_horizon = Lsn::max();
   // The memory that PastRows may yet take, beyond a little each.
   std::atomic<std::int64_t> past_rows_budget = 256 * kMiB;
+  std::atomic<std::int64_t> read_sets_budget = 256 * kMiB;  // Likewise.
   Waits waits;
   SnapshotGate snapshot_gate{cache, waits};
   std::array<Counters, 64> counters;

@@ -31,6 +31,22 @@ KeyRange Read::range() const {
   return {from, until == after_all_keys() ? std::nullopt : std::optional<ByteView>(until)};
 }
 
+ReadSet::~ReadSet() {
+  const MutexLock lock(mutex_);
+  if (allowed_bytes_ > kStepBytes) budget_ += static_cast<std::int64_t>(allowed_bytes_ - kStepBytes);
+}
+
+bool ReadSet::has_room() {
+  constexpr auto kStep = static_cast<std::int64_t>(kStepBytes);
+  for (; bytes_ >= allowed_bytes_; allowed_bytes_ += kStepBytes) {
+    if (allowed_bytes_ >= kMostBytes) return false;
+    if (budget_.fetch_sub(kStep) >= kStep) continue;
+    budget_ += kStep;
+    return false;
+  }
+  return true;
+}
+
 std::uint64_t ReadSet::append(Read read) {
   read.serial = serial_;
   bytes_ += bytes_of_read(read);
@@ -56,7 +72,7 @@ std::uint64_t ReadSet::add_keys(TreeId tree, std::span<const ByteView> keys, Lsn
 
 // Each tree keeps one range for the reads that locks protect, and one for the others.
 void ReadSet::merge_if_large() {
-  if (bytes_ < kMostBytes) return;
+  if (has_room()) return;
   std::map<std::pair<TreeId, bool>, Read> merged;
   for (const Read& read : reads_) {
     if (read.until <= read.from) continue;

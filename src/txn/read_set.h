@@ -34,6 +34,12 @@ struct Read {
 // Thread-safe, since helpers read for a session.
 class ReadSet {
  public:
+  // All sets share `budget`, for what they hold beyond a little each. Without it, they merge sooner.
+  explicit ReadSet(std::atomic<std::int64_t>& budget) : budget_(budget) {}
+  ReadSet(const ReadSet&) = delete;
+  ReadSet& operator=(const ReadSet&) = delete;
+  ~ReadSet();
+
   // Gives the number by which a Row or a cursor refers to it. Zero is none.
   std::uint64_t add(Read read);
   std::uint64_t add_keys(TreeId tree, std::span<const ByteView> keys, Lsn position, Columns columns);
@@ -55,16 +61,20 @@ class ReadSet {
 
  private:
   static constexpr std::size_t kMostBytes = 4 * kMiB;
+  static constexpr std::size_t kStepBytes = 64 * kKiB;
 
+  bool has_room() REQUIRES(mutex_);
   std::uint64_t append(Read read) REQUIRES(mutex_);
   void merge_if_large() REQUIRES(mutex_);
   Read* find(std::uint64_t serial, TreeId tree, ByteView key) REQUIRES(mutex_);
 
+  std::atomic<std::int64_t>& budget_;
   mutable Mutex mutex_;
   std::vector<Read> reads_ GUARDED_BY(mutex_);  // By serial.
   std::uint64_t serial_ GUARDED_BY(mutex_) = 0;
   std::uint64_t round_ GUARDED_BY(mutex_) = 1;
   std::size_t bytes_ GUARDED_BY(mutex_) = 0;  // Added since the last merge.
+  std::size_t allowed_bytes_ GUARDED_BY(mutex_) = kStepBytes;
 };
 
 }  // namespace tideline::txn

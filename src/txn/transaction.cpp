@@ -262,7 +262,7 @@ void Transaction::set_isolation(Isolation isolation) {
   const bool is_serializable = isolation == Isolation::kSerializable;
   state_->isolation = is_serializable ? Isolation::kRepeatableRead : isolation;
   if (is_serializable != static_cast<bool>(state_->reads))
-    state_->reads = is_serializable ? std::make_shared<ReadSet>() : nullptr;
+    state_->reads = is_serializable ? std::make_shared<ReadSet>(state_->database.read_sets_budget) : nullptr;
 }
 
 bool Transaction::open() const { return state_->open; }

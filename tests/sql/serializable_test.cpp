@@ -1,6 +1,7 @@
 // SERIALIZABLE: a writer commits only if all that it read is still true.
 #include "runtime/fault.h"
 #include "sql/engine_fixture.h"
+#include "txn/parts.h"
 
 namespace tideline::sql_test {
 namespace {
@@ -10,7 +11,7 @@ constexpr const char* kWrite = "INSERT INTO notes VALUES (1)";
 
 constexpr const char* kTables = R"(
   CREATE SCHEMA s; SET search_path = s;
-  CREATE TABLE notes (n int);
+  CREATE TABLE notes (n int); CREATE TYPE state AS ENUM ('new'); CREATE DOMAIN amount AS int;
   CREATE TABLE accounts (id int PRIMARY KEY, balance int CHECK (balance >= 0), open bool, code int UNIQUE, tag int,
                          labels text[], memo text);
   CREATE INDEX ON accounts (tag); CREATE INDEX ON accounts USING gin (labels);
@@ -143,6 +144,49 @@ TEST_F(SerializableTest, SoDoDefinitions) {
                            "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 2'"}});
 }
 
+TEST_F(SerializableTest, AndTypesAndTheNamesOfSchemas) {
+  expect_of_all("40001",
+                {{{"SELECT enum_range(NULL::state)"}, "ALTER TYPE state ADD VALUE 'frozen'"},
+                 {{"SELECT enum_first(NULL::state)"}, "ALTER TYPE state RENAME VALUE 'new' TO 'old'"},
+                 {{"SAVEPOINT p", "SELECT (-1)::amount", "ROLLBACK TO p"},
+                  "ALTER DOMAIN amount ADD CHECK (VALUE > 0)"}});
+  given("CREATE SCHEMA live; CREATE TABLE live.fees (n int)");
+  EXPECT_EQ(
+      outcome({"SAVEPOINT p", "TABLE live.fees", "ROLLBACK TO p"}, "ALTER SCHEMA live RENAME TO old", true),
+      "40001");
+}
+
+// No other session writes to the trees that were read.
+TEST_F(SerializableTest, SoDoReadsUnderASchemaChangeThatIsTakenBack) {
+  expect_of_all("40001", {{{"SAVEPOINT p", "CREATE INDEX ON accounts (balance)",
+                            "SELECT count(*) FROM accounts WHERE balance = 900", "ROLLBACK TO p"},
+                           kPay10},
+                          {{"SAVEPOINT p", "ALTER TABLE loose ALTER day TYPE bigint",
+                            "SELECT sum(day) FROM loose", "SELECT 1 / 0", "ROLLBACK TO p"},
+                           "INSERT INTO loose VALUES (16)"}});
+}
+
+TEST_F(SerializableTest, ALongOneHoldsFewCatalogsAndForgetsNoDefinition) {
+  const auto churn = [&] {
+    for (int turn = 0; turn < 20; ++turn) {
+      other("CREATE TEMPORARY TABLE t (n int); DROP TABLE t");
+      given("SELECT FROM accounts WHERE id = 10");
+    }
+  };
+  const auto newest_catalog = [&] { return std::weak_ptr(tideline::must(node.engine->saved_catalog(1min))); };
+  for (const std::string_view moment : {"never", "early", "late"}) {
+    start_afresh();
+    given(fmt::format("{}; {}; SAVEPOINT p; SELECT count(*) FROM loose; ROLLBACK TO p", kBegin, kWrite));
+    if (moment == "early") other("TRUNCATE loose");
+    churn();
+    const auto used = newest_catalog();
+    churn();
+    EXPECT_TRUE(used.expired());
+    if (moment == "late") other("TRUNCATE loose");
+    EXPECT_EQ(sql("COMMIT"), moment == "never" ? "COMMIT" : "40001") << moment;
+  }
+}
+
 TEST_F(SerializableTest, WhatItHasNotUsedMayChange) {
   expect_of_all(
       "COMMIT",
@@ -236,6 +280,25 @@ TEST_F(SerializableTest, ManyReadsAreMergedAndNoneIsLost) {
   EXPECT_EQ(outcome_of("INSERT INTO transfers SELECT n, 10 * (1 + n % 9) FROM generate_series(1, 50000) n",
                        kPay10.c_str()),
             "COMMIT");
+}
+
+TEST_F(SerializableTest, AllTransactionsShareTheMemoryForTheirReads) {
+  std::atomic<std::int64_t>& budget = node.database->parts().read_sets_budget;
+  const auto outcome_of = [&](const char* change) {
+    given(fmt::format(
+        "{}; {}; DO $$ BEGIN FOR g IN 1..5000 LOOP PERFORM FROM accounts WHERE id = 2 * g; END LOOP; "
+        "END $$",
+        kBegin, kWrite));
+    EXPECT_EQ(other(change), "INSERT 0 1");
+    return sql("COMMIT");
+  };
+  const std::int64_t whole = budget;
+  EXPECT_EQ(outcome_of("INSERT INTO accounts VALUES (11)"), "COMMIT");
+  EXPECT_EQ(budget, whole);
+  budget = 0;
+  EXPECT_EQ(outcome_of("INSERT INTO accounts VALUES (13)"), "40001");
+  EXPECT_EQ(outcome_of("INSERT INTO accounts VALUES (20000)"), "COMMIT");
+  EXPECT_EQ(budget, 0);
 }
 
 TEST_F(SerializableTest, EachCommitOfAProcedureIsCheckedAfresh) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/namespaces.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/records.h"
 #include "sql/catalog/routine.h"
@@ -27,35 +28,98 @@ Bytes definition_of(const Catalog& catalog, Oid oid) {
   return records;
 }
 
-std::unexpected<Error> redefined(std::string_view name) {
-  return fail(ErrorCode::kConflict,
-              "could not serialize access, because another transaction has changed the definition of \"{}\"",
-              name);
+// Nothing lists the routines and types that a transaction has used, and they seldom change.
+template <class Objects>
+std::optional<std::string> changed_among(const Catalog& seen, const Objects& earlier, const Objects& later) {
+  for (const auto& [oid, object] : earlier) {
+    const auto now = later.find(oid);
+    if ((now == later.end() || now->second->record != object->record) &&
+        !is_temporary_schema(seen, object->schema))
+      return object->name;
+  }
+  return std::nullopt;
+}
+
+// The name of something that a user of these relations may have relied on, and that `later` has otherwise.
+std::optional<std::string> first_difference(const Catalog& seen, std::span<const Oid> relations,
+                                            const Catalog& later) {
+  for (const Oid oid : relations) {
+    if (definition_of(seen, oid) != definition_of(later, oid))
+      return seen.name_of(oid).value_or(later.name_of(oid).value_or(""));
+  }
+  for (const auto& [oid, schema] : seen.schemas) {
+    const auto now = later.schemas.find(oid);
+    if (now != later.schemas.end() && now->second->name != schema->name && !is_temporary_schema(seen, oid))
+      return schema->name;
+  }
+  if (auto routine = changed_among(seen, seen.routines, later.routines)) return routine;
+  return changed_among(seen, seen.types, later.types);
+}
+
+template <class T>
+void add_sorted(std::vector<T>& all, T one) {
+  const auto place = std::ranges::lower_bound(all, one);
+  if (place == all.end() || *place != one) all.insert(place, one);
 }
 
 }  // namespace
 
 void SerialReads::note_definitions(const Execution& execution) {
   // A catalog with the transaction's own changes would never equal a committed one.
-  if (!runtime_.transaction.changed_catalog() &&
-      (used_.empty() || used_.back().catalog->version != execution.catalog->version))
-    used_.push_back({runtime_.lend_catalog(), {}});
-  for (const Execution::TableUse& use : execution.tables) note_relation(use.table->oid);
+  const bool has_own_changes = runtime_.transaction.changed_catalog();
+  if (!has_own_changes && (!catalog_ || catalog_->version != execution.catalog->version))
+    go_on_with(runtime_.lend_catalog());
+  for (const Execution::TableUse& use : execution.tables) {
+    note_relation(use.table->oid);
+    if (has_own_changes && catalog_) note_replaced_trees(*execution.catalog, use.table->oid);
+  }
 }
 
 void SerialReads::note_relation(Oid oid) {
-  if (used_.empty()) return;
-  std::vector<Oid>& relations = used_.back().relations;
-  const auto place = std::ranges::lower_bound(relations, oid);
-  if (place == relations.end() || *place != oid) relations.insert(place, oid);
+  if (catalog_) add_sorted(relations_, oid);
 }
 
 void SerialReads::note_committed_catalog() {
-  if (used_.empty() || used_.back().catalog->version != must(runtime_.transaction.catalog_version()))
-    used_.push_back({committed_catalog(), {}});
+  if (!catalog_ || catalog_->version != must(runtime_.transaction.catalog_version()))
+    go_on_with(committed_catalog());
 }
 
-void SerialReads::end_transaction() { used_.clear(); }
+// No budget counts a catalog, and each temporary table makes another. So only one is held.
+void SerialReads::go_on_with(CatalogPtr catalog) {
+  if (catalog_ && !redefined_) redefined_ = first_difference(*catalog_, relations_, *catalog);
+  catalog_ = std::move(catalog);
+}
+
+void SerialReads::note_replaced_trees(const Catalog& own, Oid relation) {
+  const Table* top = own.find_table(relation);
+  if (top == nullptr) return;
+  for (const Table* table : tree_of(own, *top)) {
+    const Table* committed = catalog_->find_table(table->oid);
+    if (committed == nullptr) continue;
+    const auto is_shared = [&](const Index& index) { return has_tree(*committed, index.tree); };
+    if (table->tree != committed->tree || !std::ranges::all_of(table->secondary_indexes(), is_shared))
+      add_sorted(replaced_tables_, table->oid);
+  }
+}
+
+void SerialReads::before_partial_rollback() {
+  if (replaced_tables_.empty()) return;
+  const CatalogPtr committed = committed_catalog();
+  const txn::Snapshot snapshot = must(runtime_.transaction.snapshot());
+  for (const Oid oid : replaced_tables_) {
+    // A scan counts for its whole range, unless it is left on a row.
+    if (const Table* table = committed->find_table(oid))
+      (void)runtime_.transaction.scan(snapshot, table->tree);
+  }
+  replaced_tables_.clear();
+}
+
+void SerialReads::end_transaction() {
+  catalog_.reset();
+  relations_.clear();
+  redefined_.reset();
+  replaced_tables_.clear();
+}
 
 CatalogPtr SerialReads::committed_catalog() {
   if (!runtime_.transaction.changed_catalog())
@@ -66,22 +130,13 @@ CatalogPtr SerialReads::committed_catalog() {
 
 Result<> SerialReads::check_definitions() try {
   const std::uint64_t version = TRY(runtime_.transaction.catalog_version());
-  CatalogPtr present;
-  for (const auto& [seen, relations] : used_) {
-    if (seen->version == version) continue;
-    if (!present) present = committed_catalog();
-    for (const Oid oid : relations) {
-      if (definition_of(*seen, oid) != definition_of(*present, oid))
-        return redefined(seen->name_of(oid).value_or(present->name_of(oid).value_or("")));
-    }
-    // Nothing lists the routines that it has called, and they seldom change.
-    for (const auto& [oid, routine] : seen->routines) {
-      const Routine* now = find_routine(*present, oid);
-      if ((now == nullptr || now->record != routine->record) && !is_temporary_schema(*seen, routine->schema))
-        return redefined(routine->name);
-    }
-  }
-  return {};
+  std::optional<std::string> name = redefined_;
+  if (!name && catalog_ && catalog_->version != version)
+    name = first_difference(*catalog_, relations_, *committed_catalog());
+  if (!name) return {};
+  return fail(ErrorCode::kConflict,
+              "could not serialize access, because another transaction has changed the definition of \"{}\"",
+              *name);
 } catch (const SqlError& error) {
   return fail(ErrorCode::kConflict, "could not serialize access: {}", error.message);
 }

@@ -14,6 +14,9 @@ class SerialReads final : public txn::ReadJudge {
   void note_relation(Oid oid);  // One that the statement reads without naming it.
   // Before the transaction's first write, while its catalog is still a committed one.
   void note_committed_catalog();
+  // Others never write to a table or an index that the transaction has built. So when it may give those up,
+  // with their locks, reads of them come to count as reads of the whole committed table.
+  void before_partial_rollback();
   void end_transaction();
 
   bool are_alike(TreeId tree, txn::Columns columns, ByteView one, ByteView other) override;
@@ -21,18 +24,17 @@ class SerialReads final : public txn::ReadJudge {
   std::string place_of(TreeId tree) override;
 
  private:
-  // The relations that statements have named while this was the committed catalog.
-  struct Used {
-    CatalogPtr catalog;
-    std::vector<Oid> relations;  // Sorted.
-  };
-
+  void go_on_with(CatalogPtr catalog);
+  void note_replaced_trees(const Catalog& own, Oid relation);
   const Table* table_with(TreeId tree);
   CatalogPtr committed_catalog();
 
   Runtime& runtime_;
-  std::vector<Used> used_;
-  std::map<TreeId, Oid> tables_;  // Guesses.
+  CatalogPtr catalog_;                    // The last committed one that a statement has used.
+  std::vector<Oid> relations_;            // That statements have named. Sorted.
+  std::optional<std::string> redefined_;  // Something that differed between two such catalogs.
+  std::vector<Oid> replaced_tables_;      // Read through trees that the transaction itself has built. Sorted.
+  std::map<TreeId, Oid> tables_;          // Guesses.
   std::vector<std::uint16_t> columns_;
   std::vector<Value> one_;
   std::vector<Value> other_;

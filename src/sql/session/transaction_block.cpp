@@ -93,6 +93,7 @@ TransactionBlock::Savepoint TransactionBlock::savepoint(std::string name) const 
 void TransactionBlock::roll_back_to(const Savepoint& savepoint) {
   portals_.close_since(savepoint.portals);
   runtime_.runner->note_rollback(savepoint.nested_statements);
+  if (runtime_.serial_reads) runtime_.serial_reads->before_partial_rollback();
   if (runtime_.transaction.changed_catalog()) runtime_.catalog_changed();
   runtime_.settings.roll_back_to(savepoint.settings);
   runtime_.mode.read_only = savepoint.read_only;
