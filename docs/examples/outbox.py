@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import Any, TypeAlias
 
 import psycopg
+from psycopg.conninfo import make_conninfo
 from psycopg.sql import SQL, Identifier, Literal
 
 Connection: TypeAlias = "psycopg.Connection[tuple[Any, ...]]"
@@ -41,16 +42,16 @@ def disconnect(shards: dict[str, Connection], sender: str, receiver: str) -> Non
 def lost_rows(shards: dict[str, Connection], receiver: str) -> Iterator[tuple[str, str]]:
     """Those that the receiver has booked, and that their senders no longer have: each sender, and the row."""
     columns = "SELECT key, is_refund, sender, r::text FROM received r"
-    order = f"ORDER BY key, is_refund LIMIT {BATCH}"
+    order = f"ORDER BY key, is_refund, sender LIMIT {BATCH}"
     rows = shards[receiver].execute(f"{columns} {order}").fetchall()
     while rows:
         for sender in {row[2] for row in rows}:
             theirs = [row for row in rows if row[2] == sender]
-            question = "SELECT key, is_refund FROM outbox WHERE key = ANY (%s)"
-            sent = set(shards[sender].execute(question, [[row[0] for row in theirs]]))
+            question = "SELECT key, is_refund FROM outbox WHERE key = ANY (%s) AND receiver = %s"
+            sent = set(shards[sender].execute(question, [[row[0] for row in theirs], receiver]))
             yield from ((sender, row[3]) for row in theirs if row[:2] not in sent)
-        after = f"{columns} WHERE (key, is_refund) > (%s, %s) {order}"
-        rows = shards[receiver].execute(after, rows[-1][:2]).fetchall()
+        after = f"{columns} WHERE (key, is_refund, sender) > (%s, %s, %s) {order}"
+        rows = shards[receiver].execute(after, rows[-1][:3]).fetchall()
 
 
 def connect(shards: dict[str, Connection], sender: str, receiver: str, conninfo: str) -> None:
@@ -73,7 +74,9 @@ def main() -> None:
     parser.add_argument("shards", nargs="+", metavar="NAME=CONNECTION", help="every shard, as a superuser")
     parser.add_argument("--list", action="store_true", help="only show what would be put back")
     args = parser.parse_args()
-    addresses = dict(shard.split("=", 1) for shard in args.shards)
+    given = dict(shard.split("=", 1) for shard in args.shards)
+    # A standby cannot be changed, and rows that it has yet to replay would look lost.
+    addresses = {name: make_conninfo(text, target_session_attrs="read-write") for name, text in given.items()}
     shards = {name: psycopg.connect(conninfo, autocommit=True) for name, conninfo in addresses.items()}
     for name, shard in shards.items():
         if missing := {peer for (peer,) in shard.execute("SELECT name FROM peers")} - shards.keys():

@@ -17,9 +17,10 @@ CREATE TABLE outbox (
     payer     bigint NOT NULL,
     payee     bigint NOT NULL,
     amount    bigint NOT NULL CHECK (amount > 0),
-    PRIMARY KEY (key, is_refund)
+    PRIMARY KEY (key, is_refund, receiver)
 );
-CREATE TABLE received (LIKE outbox, PRIMARY KEY (key, is_refund));
+-- Two shards may use the same key. Without the sender here, the second payment would be debited and never booked.
+CREATE TABLE received (LIKE outbox, PRIMARY KEY (key, is_refund, sender));
 
 -- The other shards. A payment to any name that is not here would stay in flight for ever.
 CREATE TABLE peers (name text PRIMARY KEY);

@@ -10,6 +10,7 @@ import psycopg
 import pytest
 from harness import ROOT, STEADY, connect, eventually, repeating, sql
 from postgres import postgres_program
+from psycopg.conninfo import make_conninfo
 
 EXAMPLES = ROOT / "docs/examples"
 ACCOUNTS = 20  # The last two are closed. Payments also go to two more, which do not exist.
@@ -173,3 +174,24 @@ def test_a_payment_that_was_refunded_and_then_credited_ends_refunded(bank):
 
     bank.addresses["a"], bank.addresses["b"] = bank.addresses["b"], bank.addresses["a"]
     assert "has another name" in subprocess.run(bank.command(), capture_output=True, text=True).stderr
+
+
+def test_two_shards_may_use_the_same_key(bank):
+    credited, refunded = uuid.uuid4(), uuid.uuid4()
+    for sender in "ac":
+        for key, payee in ((credited, 2), (refunded, ACCOUNTS - 1)):
+            assert bank.shards[sender].sql("SELECT send(%s, 1, 'b', %s, 5)", [key, payee]) == [(True,)]
+    assert bank.settle() == ({credited, refunded}, {refunded})
+    assert bank.reconcile() == []
+
+
+@pytest.mark.parametrize("bank", [1], indirect=True)
+def test_a_plain_list_of_nodes_will_do_after_a_switchover(bank):
+    bank.addresses["a"] = make_conninfo(bank.addresses["a"], target_session_attrs="any")
+    bank.shards["a"].run("switchover")
+    bank.shards["a"].await_state("n1", "standby")
+    assert bank.reconcile() == []
+    bank.use(bank.shards)
+    key = uuid.uuid4()
+    bank.shards["a"].sql("SELECT send(%s, 1, 'b', 2, 5)", [key])
+    assert bank.settle() == ({key}, set())
