@@ -74,6 +74,7 @@ class RollingRestart {
     std::ranges::stable_sort(left_, {}, [&](const std::string& name) {
       return std::pair(name == primary_, survey_.record->is_sync(name));
     });
+    if (std::ranges::count(left_, primary_) > 0) TRY(check_drain(*survey_.primary(), flags_.drain));
     if (const Result<> whole = await_all_current(); !whole)
       return fail(whole.error().context("no node was restarted"));
     for (; !left_.empty(); left_.erase(left_.begin())) {
@@ -93,7 +94,7 @@ class RollingRestart {
     const NodeView before = *TRY(survey_.require_member(name));
     const Restarted restarted{name, run_of(survey_, before)};
     if (name == primary_ && survey_.nodes.size() > 1) {
-      primary_ = TRY(switch_over(link_, before, "", flags_.drain));
+      primary_ = TRY(switch_over(link_, before, "", flags_.drain, stop_));
       note(fmt::format("{} has handed over to {}.", name, primary_));
       TRY(await_all_current());
     }

@@ -4,8 +4,12 @@
 
 namespace tideline::cli {
 
-// Gives the new primary's name. An empty `to` means the best standby.
+// Whether that primary can drain for so long.
+[[nodiscard]] Result<> check_drain(const NodeView& primary, Duration drain);
+
+// Gives the new primary's name. An empty `to` means the best standby. `stop` calls a drain off.
 [[nodiscard]] Result<std::string> switch_over(const ShardLink& link, const NodeView& primary,
-                                              const std::string& to, Duration drain);
+                                              const std::string& to, Duration drain,
+                                              const std::stop_token& stop = {});
 
 }  // namespace tideline::cli

@@ -84,6 +84,7 @@ class RunningNode final : public Node {
   void stop(bool hand_over) override {
     const std::scoped_lock lock(stop_mutex_);
     if (!role_thread_.joinable()) return;
+    call_off_drain();
     const bool handed_over = hand_over && switchover("", {});
     // A switchover that fails lets clients in again.
     const std::unique_lock undisturbed(switchover_mutex_, std::try_to_lock);
@@ -172,7 +173,12 @@ class RunningNode final : public Node {
   Result<std::string> switchover(const std::string& to, const Drain& drain) override {
     const std::unique_lock lock(switchover_mutex_, std::try_to_lock);
     if (!lock) return fail(ErrorCode::kConflict, "a switchover is already under way");
-    return hand_over(storage_, standing_, links_, service_, to, drain);
+    const EitherStop either(drain.stop, drains_called_off_.get_token());
+    is_draining_ = drain.time > Drain::kShortest;
+    Result<std::string> successor =
+        hand_over(storage_, standing_, links_, service_, to, {.time = drain.time, .stop = either.token()});
+    is_draining_ = false;
+    return successor;
   }
   Result<FailoverPlan> plan_failover(const Names& lost) override {
     return plan_forced_failover(standing_, links_, lost);
@@ -373,6 +379,12 @@ class RunningNode final : public Node {
     if (origin.page_count > 0) status.fetch_error = storage_.origin().trouble();
   }
 
+  // It may last an hour, and would keep a node that stops from handing over.
+  void call_off_drain() {
+    drains_called_off_.request_stop();
+    if (is_draining_) const std::scoped_lock ended(switchover_mutex_);
+  }
+
   // Once that is so, a status no longer needs the disk for it.
   bool pages_are_vetted() { return pages_vetted_ || (pages_vetted_ = !needs_vetting(storage_)); }
 
@@ -442,6 +454,8 @@ class RunningNode final : public Node {
   Mutex stop_mutex_;
   Mutex members_mutex_;  // Two requests at once must not each count on the other's copy.
   Mutex switchover_mutex_;
+  std::stop_source drains_called_off_;
+  std::atomic<bool> is_draining_ = false;
   Mutex resync_mutex_;
   Task role_thread_;
   PageCheck page_check_;

@@ -79,11 +79,16 @@ class ClientServer final : public Server {
     hold_changed_.notify_all();
   }
 
-  bool drain(std::string reason, Instant deadline) override {
-    const std::scoped_lock transition(transition_mutex_);
+  bool await_rest(std::string reason, Instant deadline) override {
     std::unique_lock lock = close_doors(std::move(reason));
     for (Link* link : engine_users_) link->close_when_at_rest();
-    if (wait_for_no_users(lock, deadline)) return true;
+    return wait_for_no_users(lock, deadline);
+  }
+
+  bool drain(std::string reason, Instant deadline) override {
+    const std::scoped_lock transition(transition_mutex_);
+    if (await_rest(std::move(reason), deadline)) return true;
+    std::unique_lock lock(mutex_);
     // By rounds and not by the clock, so that a stall of this thread leaves no session untold.
     for (auto rounds = kAnswerGrace / kInterruptInterval; rounds > 0; --rounds) {
       for (Link* link : engine_users_) link->close_after_answers();

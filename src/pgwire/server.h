@@ -69,6 +69,8 @@ class Server {
   // under way are still answered. So the log must go on being saved meanwhile. True when every
   // session is gone; follow it with detach() or attach().
   virtual bool drain(std::string reason, Instant deadline) = 0;
+  // The same, but it rolls nothing back. A long wait belongs here, since drain() holds detach() up.
+  virtual bool await_rest(std::string reason, Instant deadline) = 0;
 
   // Refuses logins with 57P03, cuts every session off, and returns when nothing uses the engine.
   // Without an engine, it only changes the reason.

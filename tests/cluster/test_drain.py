@@ -1,5 +1,7 @@
 """`switchover --drain` lets open transactions end, while other clients go on paying."""
 
+import contextlib
+import signal
 import subprocess
 
 import psycopg
@@ -58,3 +60,60 @@ def test_an_interrupted_drain_changes_nothing(steady_shard):
         again = ("switchover", "--to", first)
         eventually("none is under way", lambda: "already the primary" in shard.refusal(*again))
     assert shard.primary() == first and shard.sql("SELECT id FROM reports") == []
+
+
+def is_refused(conninfo):
+    try:
+        psycopg.connect(conninfo).close()
+    except psycopg.OperationalError as error:
+        return "handing over" in str(error)
+    return False
+
+
+@contextlib.contextmanager
+def held_by_a_late_transaction(shard, *command):
+    """Gives the command and that session, once the primary lets nothing new begin."""
+    primary = shard.primary()
+    conninfo = shard.conninfo(primary)
+    with psycopg.connect(conninfo, autocommit=True) as early:
+        late = psycopg.connect(conninfo, autocommit=True)
+        early.execute("BEGIN; SELECT 1")
+        process = subprocess.Popen([PROGRAM, *command, "--dir", shard.dir, "--drain", "10min"])
+        try:
+            log = shard.dir / f"{primary}.log"
+            eventually("it drains", lambda: "switchover.draining" in log.read_text())
+            late.execute("BEGIN; CREATE TABLE reports (id int)")
+            early.execute("COMMIT")
+            eventually("payments pause", lambda: is_refused(conninfo))
+            yield process, late
+        finally:
+            process.kill()
+            process.wait()
+            late.close()
+
+
+@pytest.mark.parametrize("command", ["switchover", "restart --only n1 --hook false"])
+def test_an_interrupt_lets_payments_go_on_beside_a_forgotten_transaction(steady_shard, command):
+    shard = steady_shard
+    conninfo = shard.conninfo("n1")
+    with held_by_a_late_transaction(shard, *command.split()) as (process, late):
+        process.send_signal(signal.SIGINT)
+        eventually("payments go on", lambda: not is_refused(conninfo))
+        late.execute("COMMIT")
+    assert shard.primary() == "n1" and shard.sql("TABLE reports") == []
+
+
+def test_a_draining_primary_hands_over_when_it_is_told_to_stop(steady_shard):
+    shard = steady_shard
+    shard.run("pause")
+    with held_by_a_late_transaction(shard, "switchover"):
+        shard.signal("n1", signal.SIGTERM)
+        shard.await_state("n1", "down")
+        assert shard.primary() != "n1"
+
+
+def test_a_draining_primary_follows_the_winner_of_a_failover(steady_shard):
+    shard = steady_shard
+    with held_by_a_late_transaction(shard, "switchover"):
+        shard.run("failover", "--to", "n2", "--yes")
+        shard.await_state("n1", "standby")

@@ -4,8 +4,10 @@ import json
 import shlex
 
 import pytest
-from harness import PROGRAM, STEADY, Payments, eventually, tideline
+from harness import PROGRAM, STEADY, Payments, eventually, running_release, tideline
 from real_shard import Machines
+
+from tests.cluster.test_upgrade import LAST_RELEASE
 
 NODES = ("n1", "n2", "n3")
 
@@ -53,6 +55,20 @@ def test_a_restart_stops_at_the_first_trouble(steady_shard):
     shard.run("cluster", "start", other)
     shard.run("restart", "--hook", hook_for(shard), "--only", other)
     assert turns(shard) == [one, one, other] and shard.primary() == primary
+
+
+def test_it_upgrades_a_shard_of_the_last_release_under_load(new_shard):
+    with running_release(LAST_RELEASE):
+        shard = new_shard().up(standbys=3, settings=[STEADY])
+        shard.sql(Payments.TABLE)
+    assert "has no --drain" in shard.refusal("restart", "--hook", hook_for(shard), "--drain", "1min")
+    assert not (shard.dir / "turns").exists()
+    with Payments(shard.conninfo()) as payments:
+        shard.run("restart", "--hook", hook_for(shard))
+        payments.await_more()
+    payments.check(shard.conninfo())
+    assert len(turns(shard)) == 4
+    assert LAST_RELEASE not in {shard.node(name)["version"] for name in turns(shard)}
 
 
 def test_a_hook_that_hangs_or_restarts_nothing_is_trouble(lone_node):

@@ -17,7 +17,7 @@ struct Drain {
   static constexpr Duration kLongest = 1h;
 
   Duration time{};       // For the transactions that are open when it begins.
-  std::stop_token stop;  // Calls it off, as long as clients are still let in.
+  std::stop_token stop;  // Calls it off, until only kShortest is left.
 };
 
 // Waits for the transactions that are open now, while others go on: one long report must not stop payments.
@@ -25,7 +25,8 @@ struct Drain {
 [[nodiscard]] Result<Instant> await_open_transactions(Service& service, const Drain& drain,
                                                       const std::stop_token& stop);
 
+// Lets no new transaction begin. After a failure, clients must be let in again.
 [[nodiscard]] Result<> close_sessions(Storage& storage, Service& service, const std::string& reason,
-                                      Instant deadline, const std::stop_token& stop);
+                                      const Drain& drain, Instant deadline, const std::stop_token& stop);
 
 }  // namespace tideline

@@ -145,7 +145,7 @@ Result<std::string> hand_over(Storage& storage, Standing& standing, Links& links
     report_info("switchover.started", "handing over to {}", successor.name);
     drained = close_sessions(storage, service,
                              fmt::format("node {} is handing over to {}", links.config.name, successor.name),
-                             deadline, leader.recalled());
+                             drain, deadline, leader.recalled());
   }
   const auto taken = [&]() -> Result<> {
     TRY(drained);
