@@ -121,6 +121,46 @@ TEST_F(PatchesInParts, CheckpointsGoOnMeanwhileAndLoseNothing) {
   EXPECT_EQ(edits, 6);
 }
 
+// Its pages are cleared, changed and spilled, and no start ever reads all the patches but the last.
+TEST_F(PatchesInParts, AStandbyLosesNothingIfItsStartsAreCutShort) {
+  TestStorage standby({.cache_bytes = 16 * kMiB, .redo_time = 1h});
+  const auto replay_and_spill = [&] {
+    standby.follow(node_);
+    standby.catch_up_with(node_);
+    must(standby.cache->move_redo_pointer());
+  };
+  replay_and_spill();
+  for (std::uint64_t start = 1; start <= 6; ++start) {
+    standby.close();
+    Watermark stuck;
+    Watermark go_on;
+    std::atomic<std::uint64_t> parts = 0;
+    {
+      const ArmedFault slow("pages.read_patch_part", [&]() -> Result<> {
+        if (++parts != start) return {};
+        stuck.raise(Lsn(1));
+        return (void)go_on.wait(Lsn(1)), Result<>();
+      });
+      standby.open();
+      ASSERT_TRUE(stuck.wait(Lsn(1)));
+      for (int step = 0; step < 3; ++step) {
+        touch_pages(*node_.cache, random_, kAll, 500);
+        for (int count = 0; count < 40; ++count)
+          must(start_page(*node_.cache, PageId{random_() % kPages}, Bytes(100, 'x')));
+        if (step < 2) replay_and_spill();
+      }
+      standby.catch_up_with(node_);
+      EXPECT_FALSE(standby.cache->parts().pending.inheritance().is_complete());
+      standby.cache->interrupt();
+      go_on.raise(Lsn(1));
+      standby.close();
+    }
+  }
+  standby.open();
+  replay_and_spill();
+  EXPECT_EQ(contents_of(*standby.cache, kPages), contents_of(*node_.cache, kPages));
+}
+
 TEST_F(PatchesInParts, ACloseEndsTheWaitForThem) {
   restart_with_a_stuck_part();
   node_.cache->interrupt();
