@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/logging.h"
 #include "log/fixture.h"
 #include "log/kept/pack.h"
 
@@ -98,7 +99,14 @@ TEST_F(LoneCollector, PutsAPackIntoAFreedSegmentAndRebuildsWhatThatLoses) {
     must(file.write_at(3 * kMiB, Bytes(64 * kKiB, '\0')));
     must(file.sync());
   }
-  EXPECT_EQ(count_right(), needed.size());
+  static std::atomic<int> warnings;
+  warnings = 0;
+  divert_reports([](Severity, std::string_view event, std::string_view) {
+    warnings += event == "log.value_rebuilt" ? 1 : 0;
+  });
+  for (int round = 0; round < 2; ++round) EXPECT_EQ(count_right(), needed.size());
+  divert_reports(nullptr);
+  EXPECT_EQ(warnings, 2) << "one for each pack";
 }
 
 TEST_F(LoneCollector, GivesBackWhatAPeakWasGrantedThoughNothingDiesAfterwards) {

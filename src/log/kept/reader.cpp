@@ -135,7 +135,7 @@ Result<std::optional<Record>> KeptReader::rebuild(Lsn end, const History& histor
         return record_ending_at(tried, end, history).has_value();
       }));
   const std::optional<Record> record = record_ending_at(bytes, end, history);
-  if (record && reported_pack_.exchange(packed->pack) != packed->pack) {
+  if (const MutexLock lock(mutex_); record && reported_packs_.insert(packed->pack).second) {
     report_warning("log.value_rebuilt",
                    "{} is damaged, and a large value was rebuilt from its parity; check its disk",
                    packed->file->path().string());

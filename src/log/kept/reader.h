@@ -1,6 +1,8 @@
 // Reads records by their ends, from the ring, segments, kept segments and packs. Internal to the log.
 #pragma once
 
+#include <set>
+
 #include "log/kept/files.h"
 #include "log/kept/pack.h"
 #include "log/kept/usual_size.h"
@@ -43,7 +45,8 @@ class KeptReader {
   KeptFiles& files_;
   PackIndexes indexes_;
   UsualSize usual_size_;
-  std::atomic<std::uint64_t> reported_pack_ = 0;
+  Mutex mutex_;
+  std::set<std::uint64_t> reported_packs_ GUARDED_BY(mutex_);  // A pack stays damaged until it is collected.
   Latch recent_latch_;
   KeptLog::CopyRecent copy_recent_;  // Guarded by recent_latch_.
 };
