@@ -19,8 +19,8 @@ constexpr std::size_t kBytesOfStateEntry = 128;
 constexpr Duration kLastAnswerTime = 500ms;
 // Some drivers await a second Sync, and would take an error before it for that of their commit.
 constexpr Duration kQuietBeforeClosing = 200ms;
-// A node forgets a cancel that comes before the request that it is meant for.
-constexpr Duration kCancelDelayAfterMove = 50ms;
+// A node forgets a cancel that comes before its request. So after a move it is repeated until the answer.
+constexpr Duration kCancelInterval = 50ms;
 constexpr Duration kCancelTime = 2s;
 
 sql::Diagnostic shutting_down() {
@@ -402,7 +402,7 @@ void Pipe::cancel_if_matches(std::uint32_t session_id, std::uint32_t secret) {
   for (bool is_late = !has_link(); now() < gives_up; is_late = true) {
     if (is_late) {
       if (!changed_.wait(lock, stop_.get_token(), has_link)) return;
-      changed_.wait_for(lock, stop_.get_token(), kCancelDelayAfterMove, [] { return false; });
+      changed_.wait_for(lock, stop_.get_token(), kCancelInterval, [] { return false; });
       if (stop_.stop_requested() || place_.answered >= meant_until) return;
       if (!has_link()) continue;
     }
@@ -411,10 +411,9 @@ void Pipe::cancel_if_matches(std::uint32_t session_id, std::uint32_t secret) {
     lock.unlock();
     const auto link = NodeLink::connect(node, commons_.budget);
     const Instant deadline = now() + kCancelTime;
-    if (link && (*link)->greet(commons_.options.tls.get(), hello, deadline)) {
-      std::ignore = (*link)->read(deadline);
-      return;
-    }
+    const bool is_sent = link && (*link)->greet(commons_.options.tls.get(), hello, deadline);
+    if (is_sent) std::ignore = (*link)->read(deadline);
+    if (is_sent && !is_late) return;
     lock.lock();
   }
 }
