@@ -375,7 +375,9 @@ class ClientServer final : public Server {
     if (wrong_password && engine_ != nullptr) engine_->note_wrong_password(login);
     const bool superuser = TRY(authenticated).superuser;
     const bool reserved = superuser && superuser_sessions_ < kSuperuserSessions;
-    if (stats_.sessions >= most_sessions_ && !reserved) return too_many_clients();
+    // One that resumes may owe its client word of a commit, and readers were here before the promotion.
+    const std::size_t limit = most_sessions_ + (login.resumes ? (most_links_ - most_sessions_) / 4 : 0);
+    if (stats_.sessions >= limit && !reserved) return too_many_clients();
     if (superuser) ++superuser_sessions_;
     visit.stranger_since = kNever;
     visit.has_session = true;

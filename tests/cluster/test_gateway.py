@@ -1,5 +1,6 @@
 """Unchanged drivers behind `tideline gateway`, while the primary changes."""
 
+import contextlib
 import os
 import signal
 import socket
@@ -302,6 +303,19 @@ def test_the_read_port_spreads_sessions_and_shows_their_writes(new_shard):
     for reader in readers:
         with reader, pytest.raises(psycopg.OperationalError, match="read port"):
             eventually("it is closed", lambda reader=reader: not reader.execute("SELECT 1"))
+
+
+def test_readers_leave_room_for_sessions_that_resume(new_shard):
+    shard, conninfo = up(new_shard, standbys=1, settings=[STEADY, "max_connections=4"])
+    sql(conninfo, "CREATE USER clerk PASSWORD 'dummy'")
+    shard.await_replay()
+    clerk = {"user": "clerk", "password": "dummy"}
+    with contextlib.ExitStack() as sessions:
+        writer = sessions.enter_context(session(conninfo, **clerk))
+        for _ in range(4):
+            sessions.enter_context(session(shard.conninfo(*shard.standbys()), **clerk))
+        switch_over(shard)
+        assert one(writer, "SELECT 1") == 1
 
 
 def test_a_restart_lets_transactions_end(lone_node, spawn, folder):
