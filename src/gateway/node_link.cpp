@@ -1,6 +1,7 @@
 #include "gateway/node_link.h"
 
 #include "pgwire/requests.h"
+#include "runtime/task.h"
 #include "sql/error.h"
 
 namespace tideline::gateway {
@@ -78,7 +79,10 @@ Result<> NodeLink::fill(std::uint64_t size, Instant deadline) {
     std::memmove(buffer_.get(), buffer_.get() + begin_, end_ - begin_);
   }
   end_ -= std::exchange(begin_, 0);
-  while (end_ < size) end_ += TRY(stream_->read_some({buffer_.get() + end_, capacity_ - end_}, deadline));
+  while (end_ < size) {
+    if (size > kFreeBufferBytes) yield_task();  // A fast node never makes this read wait.
+    end_ += TRY(stream_->read_some({buffer_.get() + end_, capacity_ - end_}, deadline));
+  }
   return {};
 }
 

@@ -354,7 +354,9 @@ void Pipe::read_client() {
       while (!has_room() && !changed_.wait_for(lock, stop, 1s, has_room)) {
         if (stop.stop_requested() || client_->stream().hung_up()) hang_up(std::nullopt);
       }
+      const bool is_large = requests_.end() - requests_.begin() > kFreeBufferBytes;
       lock.unlock();
+      if (is_large) yield_task();  // A fast client never makes this read wait.
       const Result<std::size_t> got = client_->stream().read_some({buffer.get(), kReadBytes});
       lock.lock();
       if (!got) hang_up(std::nullopt);

@@ -1,5 +1,7 @@
 #include "gateway/requests.h"
 
+#include "runtime/task.h"
+
 namespace tideline::gateway {
 
 // A length that no message can have is the node's to refuse.
@@ -17,6 +19,8 @@ void Requests::find_ends(ByteView bytes) {
 
 Result<> Requests::append(ByteView bytes) {
   TRY(charge_.resize(bytes_.size() + bytes.size()));
+  if (bytes_.size() > 4 * kMiB && bytes_.size() + bytes.size() > bytes_.capacity())
+    run_aside([this] { bytes_.reserve(2 * bytes_.capacity()); });
   bytes_ += bytes;
   end_ += bytes.size();
   find_ends(bytes);

@@ -335,6 +335,15 @@ def test_a_restart_lets_transactions_end(lone_node, spawn, folder):
     assert sql(conninfo, "TABLE t") == [(1,)] and successor.poll() is None
 
 
+def test_a_huge_request_takes_turns_with_other_sessions(new_shard):
+    shard, conninfo = up(new_shard, standbys=0)
+    with session(conninfo) as sender:
+        for _ in range(3):
+            with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+                sender.execute("SELECT length(%s)", ["x" * 70_000_000])
+    assert "worker.held" not in (shard.dir / "gateway.log").read_text()
+
+
 def test_limits_refuse_clearly_and_harm_nobody_else(lone_node, spawn, folder):
     direct, admin = lone_node.conninfo(), free_ports(1)
     settings = ["max_connections=2", "memory=4MiB", "primary_wait=5s", f"admin_listen=127.0.0.1:{admin}"]
