@@ -245,6 +245,28 @@ void merge_patches(const ShardLink& link, const Survey& survey) {
   });
 }
 
+// The leader puts back only the audit entries that it has as it begins. So every node must first hand its
+// own to the primary, and the leader replay them. A sick shard may never get there, and must still roll back.
+void await_audit_trail(const ShardLink& link, const Member& leader) {
+  constexpr Duration kPatience = 10s;
+  const auto holds_entries = [&](const NodeView& node) {
+    if (!node.answers()) return false;
+    const Result<Json> own = link.call(node.member, "audit.local");
+    return own && !own->at("waiting").empty();
+  };
+  std::optional<Lsn> saved;
+  for (const Instant deadline = now() + kPatience; now() < deadline; sleep_for(20ms)) {
+    if (!saved) {
+      const Survey survey = link.survey();
+      if (survey.primary() == nullptr) return;
+      if (std::ranges::any_of(survey.nodes, holds_entries)) continue;
+      saved = link.look_at(survey.primary()->member).position("saved_lsn");
+    }
+    if (link.look_at(leader).position("replayed_lsn") >= *saved) return;
+  }
+  note(fmt::format("The newest entries of the audit trail have not reached {} yet.", leader.name));
+}
+
 // Gives the shard once it takes writes again.
 Result<Survey> await_primary(const ShardLink& link, const std::string& leader) {
   while (true) {
@@ -322,6 +344,7 @@ Result<> roll_back_running(const RollbackFlags& flags) {
   TRY(ask(flags, before, plan.target));
 
   merge_patches(link, survey);
+  await_audit_trail(link, leader);
   // The request names the plan's timeline, so it would bring an abandoned history back.
   if (const ShardRecord present = TRY(link.store().read(before.name));
       present.last_rollback() != before.last_rollback() || present.last_loss() != before.last_loss())
@@ -348,6 +371,7 @@ Result<> roll_back_running(const RollbackFlags& flags) {
   (void)std::fflush(stdout);
   if (!flags.losses.members.empty()) TRY(remember_members(flags.shard, link));
   fmt::print("{} takes writes.\n", TRY(await_primary(link, leader.name)).primary()->member.name);
+  await_audit_trail(link, leader);  // Until then, only the leader's folder has the entries that it undid.
   return name_abandoned_histories(*repository,
                                   TRY(repo::ArchiveIndex::open_timeline(*repository, {}, {})).history());
 }

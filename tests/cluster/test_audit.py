@@ -76,6 +76,23 @@ def test_a_rollback_keeps_what_it_undoes_and_records_itself(new_shard):
     assert commands(shard)[-1] == ("(admin token)", "rollback")
 
 
+def test_two_rollbacks_in_a_row_and_the_loss_of_their_leader_erase_nothing(new_shard):
+    shard = new_shard().up()
+    shard.sql(LEDGER)
+    shard.run("backup", "create")
+    shard.run("restore-point", "before")
+    tamper(shard)
+    for _ in range(2):
+        shard.run("status", "--wait", "90s")
+        shard.run("rollback", "--to-name", "before", "--yes")
+    shard.run("status", "--wait", "90s")
+    leader = shard.primary()
+    shard.kill(leader)
+    shard.primary(other_than=leader)
+    assert trail(shard, "definition")[-3:] == STORY
+    assert [command for _, command in commands(shard)].count("rollback") == 2
+
+
 def test_an_operators_token_names_him_until_it_is_revoked(new_shard, folder):
     shard = new_shard().up()
     token = folder / "alice.token"
