@@ -20,8 +20,17 @@ bool mentions_secret(std::string_view token) {
   return text.contains("password") || (text.contains("://") && text.contains('@'));
 }
 
-std::string masked(std::string_view statement, int depth) {
-  constexpr int kDeepest = 4;
+// The code in a function's body, which is in dollar quotes or in plain ones.
+std::string unquoted(std::string_view body) {
+  const std::size_t quote = body[0] == '$' ? body.find('$', 1) + 1 : 1;
+  std::string code;
+  for (std::size_t i = quote; i + quote < body.size(); i += body[0] == '\'' && body[i] == '\'' ? 2 : 1)
+    code += body[i];
+  return code;
+}
+
+// Code may put a password together from any of its strings, so there `all` of them are masked.
+std::string masked(std::string_view statement, bool all) {
   std::string shown;
   std::string_view previous;
   bool awaits_secret = false;
@@ -32,18 +41,15 @@ std::string masked(std::string_view statement, int depth) {
     if (!is_string_token(token)) {
       const std::string word = lowercase(token);
       // A string may be written U&'...', and go on in the next.
-      awaits_secret = word == "password" || word == "connection" ||
+      awaits_secret = word.contains("password") || word == "connection" ||
                       (awaits_secret && (word == "u" || word == "&" || word == "=" || word == "to"));
       shown += token;
-    } else if (!awaits_secret && !mentions_secret(token) && !lowercase(token).contains("connection")) {
+    } else if (!all && !awaits_secret && !mentions_secret(token)) {
       shown += token;
-    } else if (const std::size_t quote = token.find('$', 1) + 1;
-               !awaits_secret && token[0] == '$' && depth < kDeepest && token.size() >= 2 * quote) {
-      // A function's body must not escape the trail by having that word.
-      shown += fmt::format("{0}{1}{0}", token.substr(0, quote),
-                           masked(token.substr(quote, token.size() - 2 * quote), depth + 1));
     } else {
-      shown += "'***'";
+      // A function's body must not escape the trail by having that word.
+      const bool is_body = !all && lowercase(previous) == "as" && (token[0] == '$' || token[0] == '\'');
+      shown += is_body ? fmt::format("$${}$$", masked(unquoted(token), true)) : "'***'";
       awaits_secret = true;
     }
   }
@@ -94,6 +100,6 @@ std::optional<CommitAuthor> CommitAuthor::decode(ByteView encoded) {
   return in.finished() ? std::optional(author) : std::nullopt;
 }
 
-std::string without_secrets(std::string_view statement) { return masked(statement, 0); }
+std::string without_secrets(std::string_view statement) { return masked(statement, false); }
 
 }  // namespace tideline::sql

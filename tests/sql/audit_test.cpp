@@ -62,11 +62,23 @@ TEST(Secrets, NeverAppear) {
         "CREATE SUBSCRIPTION s CONNECTION 'postgres://u:hush@h/d' PUBLICATION p",
         "CREATE FUNCTION f() RETURNS void AS $$ALTER ROLE a PASSWORD 'hush'$$ LANGUAGE sql",
         "CREATE FUNCTION f() RETURNS void AS 'ALTER ROLE a PASSWORD ''hush''' LANGUAGE sql",
-        "ALTER ROLE a SET app.password = 'hush'", "ALTER ROLE a SET app.password TO 'hush'"})
+        "CREATE FUNCTION f() RETURNS void AS $$BEGIN EXECUTE format('ALTER ROLE a PASSWORD %L', 'hush'); "
+        "END$$",
+        "CREATE FUNCTION f() RETURNS void AS 'ALTER ROLE a PASSWORD ''x'\n'hush''' LANGUAGE sql",
+        "CREATE FUNCTION f() RETURNS text AS $$SELECT $c$host=h password=hush$c$ $$",
+        "ALTER ROLE a SET app.source = $$postgres://u:hush@h/d$$",
+        "ALTER ROLE a SET app.db_password = 'hush'", "ALTER ROLE a SET app.password = 'hush'",
+        "ALTER ROLE a SET app.password TO 'hush'"})
     EXPECT_FALSE(without_secrets(statement).contains("hush")) << without_secrets(statement);
   EXPECT_EQ(without_secrets("ALTER ROLE a  PASSWORD 'x' VALID UNTIL '2030-01-01'"),
             "ALTER ROLE a PASSWORD '***' VALID UNTIL '2030-01-01'");
-  EXPECT_TRUE(without_secrets("AS $$DELETE FROM ledger; SELECT 'password'$$").contains("DELETE FROM ledger"));
+}
+
+TEST(Secrets, HideNoFunctionsCode) {
+  for (const char* body :
+       {"$$DELETE FROM ledger; SELECT 'password'$$", "'DELETE FROM ledger; SELECT ''password'''",
+        "'DELETE FROM ledger /* connection */'"})
+    EXPECT_TRUE(without_secrets(std::string("AS ") + body).contains("DELETE FROM ledger")) << body;
 }
 
 TEST(CommitAuthors, TakeAtMostSixteenBytes) {
