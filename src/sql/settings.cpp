@@ -182,7 +182,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"server_version", "18.0 (Tideline)", nullptr, true},
     {"server_version_num", "180000", nullptr},
     {"session_authorization", "", nullptr, true},
-    {"pg_stat_statements.track", "top", choice, false, "top,all"},
+    {"pg_stat_statements.track", "top", choice, false, "top,all,none"},
     {"plpgsql.variable_conflict", "error", choice, false, "error, use_variable, use_column"},
     {"session_replication_role", "origin", fixed},
     {"standard_conforming_strings", "on", fixed, true, kTrue},

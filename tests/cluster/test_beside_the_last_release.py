@@ -80,3 +80,18 @@ def test_the_old_expiry_heeds_damage_that_this_release_found_in_an_encrypted_rep
     with running_release(LAST_RELEASE):
         shard.run("backup", "expire", "--keep", 1, "--grace", "0s")
     assert complete(shard) == [sound]
+
+
+def test_old_roles_keep_their_rights_and_their_settings(new_shard):
+    shard = old_shard(new_shard, standbys=0)
+    shard.sql(
+        "CREATE TABLE t (id int PRIMARY KEY, n int);"
+        "CREATE USER app PASSWORD 'dummy' IN ROLE pg_write_all_data;"
+        "GRANT SELECT, INSERT ON t TO app; ALTER ROLE app SET pg_stat_statements.track = 'off';"
+        "CREATE FUNCTION one() RETURNS int SET pg_stat_statements.track = 'none' LANGUAGE sql AS 'SELECT 1'"
+    )
+    upsert = "INSERT INTO t VALUES (1, one()) ON CONFLICT (id) DO UPDATE SET n = t.n + 1 RETURNING n"
+    assert sql(f"{shard.conninfo()} user=app password=dummy", upsert) == [(1,)]
+    restart(shard, "n1")
+    shard.primary()
+    assert sql(f"{shard.conninfo()} user=app password=dummy", upsert) == [(2,)]

@@ -10,8 +10,9 @@ void apply_settings_of(const StoredRole& role, Runtime& session) {
     try {
       session.settings.set(name, value, false);
     } catch (const SqlError& error) {
-      if (name != "role") throw;
-      session.warn(error.state, error.message);  // Leaving a group must not lock its member out.
+      // Neither may lock a role out: it has left that group, or 0.6.0 stored any text for the other.
+      if (name != "role" && name != "pg_stat_statements.track") throw;
+      session.warn(error.state, error.message);
     }
   }
 }
