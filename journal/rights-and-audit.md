@@ -50,3 +50,7 @@ They are now the mean, over 64 evenly spread paths, of the product of the nodes'
 
 The generator excuses two differences. PostgreSQL does not check rights for a subquery that it has optimised away, where Tideline refuses.
 And it overlooks `pg_write_all_data` when a grant gives one of the two rights that an upsert needs, where Tideline allows it.
+That one stays. The role may run both halves by themselves, so nothing leaks, and 0.6.0 allowed it, so a refusal would stop such upserts at the upgrade.
+
+A barrier view first took any part of a condition that read no column, as PostgreSQL does. But `id = 2 AND (iban < 'M' OR fails())` then fails or not by a hidden value, which a reader can halve his way to.
+So no part may be able to fail. The price is that `created > now() - interval '1 day'` is tested outside the view.

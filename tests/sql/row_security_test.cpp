@@ -71,6 +71,32 @@ TEST_F(RowSecurityTest, ABarrierKeepsConditionsOutButStillFindsAKey) {
   EXPECT_TRUE(ann("EXPLAIN SELECT * FROM mine WHERE id = 3").contains("accounts_pkey"));
 }
 
+TEST_F(RowSecurityTest, NoFailureBehindABarrierTellsOfAHiddenRow) {
+  given(R"(CREATE VIEW mine WITH (security_barrier) AS SELECT id, iban, n, iban::int AS number
+             FROM accounts JOIN members USING (tenant) WHERE who = current_user;
+           CREATE FUNCTION fails() RETURNS int STABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'met'; END$$;
+           GRANT SELECT ON mine TO ann)");
+  TestSession ann(node, "ann");
+  // Each would fail only if the hidden row's number is past 'S'. The last would show that number.
+  for (const std::string_view probe : {"iban < 'S' OR fails() = 1", "iban > 'S' AND n <> fails()",
+                                       "iban < 'S' OR current_user::text::int = 1",
+                                       "iban < 'S' OR (SELECT who::int FROM members) = 1", "number = 1"})
+    EXPECT_EQ(ann(fmt::format("SELECT count(*) FROM mine WHERE id = 2 AND ({})", probe)), "0") << probe;
+  EXPECT_TRUE(ann("EXPLAIN SELECT * FROM mine WHERE id IN (1, 3)").contains("accounts_pkey"));
+}
+
+TEST_F(RowSecurityTest, ACascadeThatFailsShowsNoHiddenRow) {
+  police();
+  given(R"(CREATE TABLE kinds (n int PRIMARY KEY); INSERT INTO kinds SELECT generate_series(0, 49);
+           ALTER TABLE accounts ADD FOREIGN KEY (n) REFERENCES kinds ON UPDATE CASCADE;
+           GRANT ALL ON kinds TO ann)");
+  TestSession ann(node, "ann");
+  EXPECT_EQ(ann("UPDATE kinds SET n = 100 WHERE n = 2"), "23514");
+  EXPECT_EQ(ann.error.detail, "");
+  EXPECT_EQ(sql("UPDATE kinds SET n = 100 WHERE n = 2"), "23514");
+  EXPECT_TRUE(sql.error.detail.contains("SECRET"));
+}
+
 TEST_F(RowSecurityTest, ErrorsShowNoValues) {
   police();
   TestSession ann(node, "ann");
@@ -220,6 +246,7 @@ TEST(NewRights, AreRefusedWhileAnOlderNodeMayRun) {
                               "GRANT a TO b",
                               "GRANT pg_monitor TO b",
                               "ALTER ROLE a CREATEROLE",
+                              "ALTER ROLE b SET role = a",
                               "ALTER ROLE b VALID UNTIL '2030-01-01'",
                               "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO a"};
   for (const char* statement : statements) EXPECT_EQ(sql(statement), "0A000") << statement;

@@ -205,10 +205,11 @@ void check_stored_setting(const Runtime& runtime, std::string_view name, std::st
   FormatContext format;
   Settings tried(format);
   tried.set(name, value, false);
-  if (tried.effects().default_isolation != IsolationLevel::kSerializable ||
-      runtime.services.may_write_new_formats())
-    return;
-  throw unsupported("storing SERIALIZABLE as a default, while the shard may have a node of release 0.6.0,")
+  // An older node would fail each login or call that has it.
+  const bool serializes = tried.effects().default_isolation == IsolationLevel::kSerializable;
+  if ((!serializes && lowercase(name) != "role") || runtime.services.may_write_new_formats()) return;
+  throw unsupported(fmt::format("storing {} as a default, while the shard may have a node of release 0.6.0,",
+                                serializes ? "SERIALIZABLE" : "a role"))
       .with_hint("Upgrade every node. `tideline status` shows the feature level.");
 }
 

@@ -319,7 +319,7 @@ bool Reference::is_seen_by_transaction(const txn::Row& row) {
 }
 
 bool Reference::change_children(const QueuedEvent& event, KeyAction action, Values before, Values after,
-                                const txn::Snapshot& own) {
+                                const txn::Snapshot& own) try {
   const bool erased = event.head.kind == QueuedEvent::kParentErased;
   const std::vector<std::uint16_t>& columns =
       erased && !key_.cleared_on_delete.empty() ? key_.cleared_on_delete : key_.columns;
@@ -362,6 +362,10 @@ bool Reference::change_children(const QueuedEvent& event, KeyAction action, Valu
   });
   writers.end_statement();
   return all_changed;
+} catch (SqlError& error) {
+  // The row was described for the owner, but the error goes to whoever caused the action.
+  if (!error.table.empty() && !runtime_.may_see_any_row(*execution_.catalog, child_)) error.detail.clear();
+  throw;
 }
 
 txn::Outcome Reference::update_child(txn::Row& row, TableWriter& writer, KeyAction action,

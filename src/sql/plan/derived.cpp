@@ -109,7 +109,15 @@ Demand DerivedSelect::permitted(Demand demand) const {
   const auto is_outer = [](const Expr& node) { return node.kind == ExprKind::kColumn && node.levels_up > 0; };
   if (has_effects_)
     std::erase_if(demand.conditions, [&](const ExprPtr& term) { return any_node(*term, is_outer); });
-  if (is_barrier_) std::erase_if(demand.conditions, [](const ExprPtr& term) { return !is_leakproof(*term); });
+  // In a condition, an output would be computed for hidden rows too.
+  const auto may_leak = [&](const Expr& node) {
+    return node.kind == ExprKind::kColumn && node.levels_up == 0 &&
+           !is_leakproof(*bound_->output(node.index));
+  };
+  if (is_barrier_) {
+    std::erase_if(demand.conditions,
+                  [&](const ExprPtr& term) { return !is_leakproof(*term) || any_node(*term, may_leak); });
+  }
   return demand;
 }
 

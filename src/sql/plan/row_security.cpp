@@ -154,13 +154,16 @@ RowCheck plan_row_check(QueryScope& scope, const Table& table, Command command, 
   };
 }
 
+// Even a part that reads no column must not fail: whether it is reached depends on the parts before it.
 bool is_leakproof(const Expr& term) {
   using enum ExprKind;
-  const auto is_own_column = [](const Expr& node) { return node.kind == kColumn && node.levels_up == 0; };
+  constexpr std::array kHarmless{kConstant, kColumn, kParameter, kArray,  kCompare,   kAny,       kAll,
+                                 kAnd,      kOr,     kNot,       kIsNull, kIsNotNull, kIsDistinct};
+  const auto is_list = [&](const ExprPtr& element) { return element->type.id == term.type.id; };
   const Expr& plain = without_relabelling(term);
-  if (is_own_column(plain)) return true;
-  if (!any_node(plain, is_own_column)) return plain.volatility != Volatility::kVolatile;
-  constexpr std::array kHarmless{kCompare, kAny, kAll, kAnd, kOr, kNot, kIsNull, kIsNotNull, kIsDistinct};
+  // A comparison of rows can fail, and so can an array of arrays.
+  if (holds_composites(plain.type.id) || (plain.kind == kArray && std::ranges::any_of(plain.args, is_list)))
+    return false;
   return std::ranges::count(kHarmless, plain.kind) > 0 &&
          std::ranges::all_of(plain.args, [](const ExprPtr& arg) { return is_leakproof(*arg); });
 }
