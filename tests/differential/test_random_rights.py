@@ -9,13 +9,16 @@ from test_differential import SEEDS
 FAILURE = "SELECT 1 / 0"
 
 
-def writes_all_data(postgres, who, upsert):
-    """PostgreSQL overlooks pg_write_all_data if a grant gives one of the two rights that an upsert needs."""
+def has_half_of_an_upsert(postgres, role, upsert):
+    """PostgreSQL overlooks pg_write_all_data if a grant gives just one of an upsert's two rights."""
+    table = upsert.split()[2]
     read = ["id", *(["n"] if ".n" in upsert else []), *(["tenant", "n", "note"] if "*" in upsert else [])]
-    holds = f"""SELECT FROM pg_roles WHERE pg_has_role('{who}', oid, 'set')
-        AND pg_has_role(oid, 'pg_write_all_data', 'usage')
-        AND (SELECT bool_and(has_column_privilege(oid, '{upsert.split()[2]}', c, 'select'))
-             FROM unnest(ARRAY{read}) c)"""
+    holds = f"""SELECT FROM pg_class WHERE oid = '{table}'::regclass
+        AND pg_has_role('{role}', 'pg_write_all_data', 'usage')
+        AND (SELECT bool_and(has_column_privilege('{role}', oid, c, 'select')) FROM unnest(ARRAY{read}) c)
+        AND (SELECT count(DISTINCT privilege_type) FROM aclexplode(relacl)
+             WHERE privilege_type IN ('INSERT', 'UPDATE')
+             AND (grantee = 0 OR pg_has_role('{role}', grantee, 'usage'))) = 1"""
     return bool(postgres.run(holds).rows)
 
 
@@ -37,6 +40,7 @@ def play(rng, admin, servers, tally):
 
     def check(pair, who, text):
         statement = Statement(text, ordered=False)
+        upserters = pair.theirs.run("SELECT current_user").rows if "DO UPDATE" in text else []
         ours, theirs = pair.ours.run(statement), pair.theirs.run(statement)
         if not text.startswith(("SELECT", "WITH", "COPY")) and theirs.state == "00000":
             history.append(f"{who}: {text}")
@@ -55,7 +59,9 @@ def play(rng, admin, servers, tally):
         if "FUNCTION s.total OWNER" in text and (ours.state, theirs.state) == ("42501", "00000"):
             return
         refused = [each.message.startswith("permission denied for table") for each in (ours, theirs)]
-        if refused == [False, True] and "DO UPDATE" in text and writes_all_data(admin.theirs, who, text):
+        if refused == [False, True] and any(
+            has_half_of_an_upsert(admin.theirs, role.decode(), text) for [role] in upserters
+        ):
             pair.ours.run(FAILURE)
             return
         if refused == [True, False] and may_skip_a_check(admin.theirs, text, theirs):
