@@ -97,6 +97,14 @@ TEST_F(RowSecurityTest, ACascadeThatFailsShowsNoHiddenRow) {
   EXPECT_TRUE(sql.error.detail.contains("SECRET"));
 }
 
+TEST_F(RowSecurityTest, ACheckThatReadsItsOwnTableCountsAsRecursion) {
+  police();
+  given("ALTER POLICY own ON accounts WITH CHECK (n IN (SELECT n FROM accounts other))");
+  TestSession ann(node, "ann");
+  EXPECT_EQ(ann("SELECT count(*) FROM accounts"), "2000");
+  EXPECT_EQ(ann("UPDATE accounts SET n = 1 WHERE id = 1"), "42P17");
+}
+
 TEST_F(RowSecurityTest, ErrorsShowNoValues) {
   police();
   TestSession ann(node, "ann");

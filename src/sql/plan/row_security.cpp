@@ -29,10 +29,14 @@ std::vector<const RowSecurity*> security_for(const Planning& planning, const Tab
                  "query would be affected by row-level security policy for table \"{}\"", table.name);
 }
 
-bool has_subquery(const BoundView& condition) {
+// In either of its conditions, as PostgreSQL judges it.
+bool has_subquery(const Policy& policy, Execution& execution) {
   bool found = false;
-  for_each_node(condition.script->statements()[0]->base,
-                [&](const Node& node) { found = found || NODE_IS(node, SUB_LINK); });
+  for (const View& condition : conditions_of(policy)) {
+    const auto parsed = parse_view(condition, execution.runtime(), execution.memory());
+    for_each_node(parsed->script->statements()[0]->base,
+                  [&](const Node& node) { found = found || NODE_IS(node, SUB_LINK); });
+  }
   return found;
 }
 
@@ -52,7 +56,7 @@ void require_usable(const View& condition, const Table& table, const Execution& 
       .with_detail("Its policy reads a table, calls a function, or uses what did not exist at that moment.");
 }
 
-ExprPtr bind_policy(QueryScope& scope, Relation& relation, ByteView stored) try {
+ExprPtr bind_policy(QueryScope& scope, Relation& relation, const Policy& policy, ByteView stored) try {
   Execution& execution = scope.planning.execution;
   const Table& table = *relation.table;
   const auto parsed = std::make_shared<ParsedCondition>(condition_in(stored));
@@ -61,7 +65,7 @@ ExprPtr bind_policy(QueryScope& scope, Relation& relation, ByteView stored) try 
   execution.views.emplace_back(parsed, parsed->bound.get());
 
   std::vector<Oid> policed = scope.planning.policed;
-  if (has_subquery(*parsed->bound) && std::ranges::count(policed, table.oid) > 0) {
+  if (std::ranges::count(policed, table.oid) > 0 && has_subquery(policy, execution)) {
     throw SqlError(sqlstate::kInvalidObjectDefinition,
                    "infinite recursion detected in policy for relation \"{}\"", table.name);
   }
@@ -93,7 +97,7 @@ std::vector<NamedCondition> bind_policies(QueryScope& scope, Relation& relation,
         if (policy.permissive == permissive && !stored.empty() &&
             (policy.command == command || policy.command == Command::kAll) &&
             std::ranges::any_of(policy.roles, names_role))
-          take(bind_policy(scope, relation, stored), policy.name);
+          take(bind_policy(scope, relation, policy, stored), policy.name);
       }
     };
     std::vector<ExprPtr> any;
