@@ -48,8 +48,23 @@ Pages for a payment, with a million to 1.5 million accounts in memory-backed fil
 | The stubs' memory follows the load; a sixty-fourth cached. The primary's KB; a standby's | 76; 49 | 67; 31 |
 
 So stubs alone only trade reads for the merger's work, and they need [writing in order](writing-in-order.md).
-Where memory is small, 0.6.0 moves 65 KB on the primary and 28 on a standby. The few stubs that always stay cost that 3% and 12%.
-At a thirty-second of 1.2 GB the primary moved 54 KB against 53, but three quarters of its writes were merges in large transfers. A standby moved 22 KB against 14.
+At a thirty-second of 1.2 GB the primary moved 54 KB against 0.6.0's 53, but three quarters of its writes were merges in large transfers.
+
+## Small memory
+
+A standby first valued its stubs as a primary does, though they spare it nothing. At a thirty-second it moved 22 KB against 0.6.0's 14. Now they must promise six times what they cost.
+
+Pages read and written for a payment, after a minute at 4,000 to 6,000 a second, with memory-backed files:
+
+| Cache; rows | Node | 0.6.0 | Before | Now |
+|---|---|--:|--:|--:|
+| 19 MiB; 0.6 GB | Standby | 1.7 | 2.6 | **1.8** |
+| | Primary | 6.5 | 6.8 | 6.8 |
+| 18 MiB; 1 GB | Standby | 2.9 | | 3.1 |
+| | Primary | 7.4 | | 7.9 |
+
+With 34 MiB for 0.6 GB, a standby still keeps all its stubs. What it pays above is for the few that always stay, a sixteenth of the edits' memory.
+Halving those saved it 3%, but the successor in the simulator's scenario then had too few. The primary's excess remains, and its transfers were not counted in these runs.
 
 ## Bulk loads
 
@@ -86,7 +101,7 @@ The prototype loaded 60% slower. Now a leaf that gets seven rows of a batch is r
 ## Checks
 
 `leaf_stubs = "checked"` frees a leaf's frame before each insertion, and compares the stub with the leaf before each use. That costs a read for each insertion, so it is only for tests and doubts.
-Half of the simulator's seeds and a third of the torture run's use it. About 500 runs of the simulator and 280 s of torture found no difference. An hour of torture was not run.
+Half of the simulator's seeds and a sixth of the torture run's use it. About 500 runs of the simulator and 280 s of torture found no difference. An hour of torture was not run.
 
 A test failed for each of these, when it was taken out: the check of the position, the checksum, the pending edit, a standby's following, the body check, and making stubs after a start.
 

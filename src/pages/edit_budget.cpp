@@ -17,6 +17,9 @@ constexpr std::size_t kMostPageCost = 3;
 constexpr std::size_t kSingleWriteFactor = 2;
 // Memory moves only to where it is worth so much more.
 constexpr double kLeastGain = 1.25;
+// A standby's stubs spare nothing until it leads, but cost it merges all along. So they must promise so many
+// times what they cost.
+constexpr double kLeastGainAfterFailover = 6;
 
 }  // namespace
 
@@ -113,8 +116,8 @@ void EditBudget::rebalance(const Inflow& inflow, double reads_a_byte, std::size_
   if (role_ == Role::kCatchingUp || memory + step_ < usual) return;  // The mark decides nothing yet.
   const double writes_a_byte =
       chains_lately_ * (1 - chains_lately_ / (edits_lately_ + 1)) / static_cast<double>(memory + step_);
-  // A standby keeps stubs for when it leads. Its edits then make way for frames, and a byte is dearer.
-  if (role_ == Role::kStandby) return limit_stubs(2 * writes_a_byte);
+  // Each of a standby's chains ends in a read and a write.
+  if (role_ == Role::kStandby) return limit_stubs(kLeastGainAfterFailover * 2 * writes_a_byte);
   limit_stubs(std::max(writes_a_byte, reads_lately_));
   if (writes_a_byte > kLeastGain * reads_lately_) {
     share_ = usual + step_;

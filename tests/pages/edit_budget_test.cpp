@@ -9,10 +9,8 @@ namespace {
 constexpr std::size_t kCache = kGiB;
 constexpr std::size_t kMost = kCache / 4 * 3;
 
-class APrimarysEdits : public testing::Test {
+class ANodesEdits : public testing::Test {
  protected:
-  APrimarysEdits() { budget_.assume(EditBudget::Role::kPrimary, 0); }
-
   // Edits of 100 bytes fall evenly on so many pages, and the merger holds them at the mark.
   void run(double pages, double reads_a_byte_and_edit) {
     for (int round = 0; round < 200; ++round) {
@@ -31,6 +29,16 @@ class APrimarysEdits : public testing::Test {
                      kMost,
                      {[this] { return stub_bytes_; },
                       [this](std::size_t limit) { stub_bytes_ = std::min(limit, all_stub_bytes_); }}};
+};
+
+class APrimarysEdits : public ANodesEdits {
+ protected:
+  APrimarysEdits() { budget_.assume(EditBudget::Role::kPrimary, 0); }
+};
+
+class AStandbysEdits : public ANodesEdits {
+ protected:
+  AStandbysEdits() { budget_.assume(EditBudget::Role::kStandby, kMost); }
 };
 
 TEST_F(APrimarysEdits, TakeTheFramesThatSpareNoReads) {
@@ -72,6 +80,27 @@ TEST_F(APrimarysEdits, TakeTheMemoryOfStubsOnlyWhileThoseSpareLess) {
   run(1e6, 10.0 / kCache);
   EXPECT_EQ(stub_bytes_, kMost / 16);
   run(1e6, 0);
+  EXPECT_EQ(stub_bytes_, all_stub_bytes_);
+}
+
+TEST_F(AStandbysEdits, LeaveRoomForAllStubsWhereThatCostsFewMerges) {
+  all_stub_bytes_ = stub_bytes_ = kMost / 5;
+  run(1.5e6, 0);
+  EXPECT_EQ(stub_bytes_, all_stub_bytes_);
+}
+
+// With twice the data, they would add half to its merges.
+TEST_F(AStandbysEdits, TakeTheMemoryOfStubsWhereItIsSmall) {
+  all_stub_bytes_ = stub_bytes_ = kMost / 5 * 2;
+  run(3e6, 0);
+  EXPECT_EQ(stub_bytes_, kMost / 16);
+}
+
+TEST_F(AStandbysEdits, MakeWayForStubsAgainOnceItLeads) {
+  all_stub_bytes_ = stub_bytes_ = kMost / 5 * 2;
+  run(3e6, 0);
+  budget_.assume(EditBudget::Role::kPrimary, budget_.merge_above());
+  run(3e6, 0);
   EXPECT_EQ(stub_bytes_, all_stub_bytes_);
 }
 
