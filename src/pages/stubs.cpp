@@ -9,8 +9,8 @@
 namespace tideline {
 namespace {
 
-// Rewritten pages take at most a quarter of the log.
-constexpr std::uint64_t kLogForARewrite = 3 * kPageBytes;
+// Rewritten pages take at most a quarter of the log. This includes the page itself.
+constexpr std::uint64_t kLogForARewrite = 4 * kPageBytes;
 
 // What precedes the content in the store.
 struct [[gnu::packed]] StubHead {

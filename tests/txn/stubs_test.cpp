@@ -91,11 +91,14 @@ TEST_F(Unread, InsertionsReadFewLeavesAndSurviveACrash) {
 }
 
 TEST_F(Unread, NoKeyIsTakenTwice) {
+  // After so many spills the merger would write some leaves, which gives them frames for a moment.
+  const ArmedFault no_merge("pages.merge", [] -> Result<> { return fail(ErrorCode::kIo, "held back"); });
   Client client(node);
   for (std::uint64_t row = 0; row < kRows; row += 29) {
     EXPECT_FALSE(must(client.insert(table, scattered_key(row), "again")));
     const Bytes key = next_unread_key();
     EXPECT_TRUE(must(client.insert(table, key, "first")));
+    EXPECT_FALSE(in_frame(key));
     EXPECT_FALSE(must(client.insert(table, key, "again")));
     free_leaves(node, false);
   }
@@ -263,9 +266,17 @@ TEST_F(Unread, LeavesOfEarlierReleasesAreRewrittenAtAPace) {
   insert_rows(node, 800);
   const std::uint64_t rewrites = stubs_of(node).rewrites;
   EXPECT_GE(rewrites, 3);
-  EXPECT_LE((rewrites - 1) * 3 * kPageBytes, cache.log().end().bytes_since(start));
+  EXPECT_LE((rewrites - 1) * 4 * kPageBytes, cache.log().end().bytes_since(start));
   node.restart();
   expect_all_rows(node);
+}
+
+TEST_F(Unread, RewritesOfFullLeavesTakeAQuarterOfTheLog) {
+  PageCache& cache = *node.storage.cache;
+  const Lsn start = cache.log().end();
+  ASSERT_TRUE(cache.stubs().take_turn_to_rewrite());
+  while (!cache.stubs().take_turn_to_rewrite()) insert_rows(node, 1);
+  EXPECT_GE(cache.log().end().bytes_since(start), 4 * kPageBytes);
 }
 
 class UnreadAfterAStart : public Unread {
