@@ -61,7 +61,9 @@ def seeded_settings(rng: random.Random, known: set[str]) -> list[str]:
         "failover_timeout": ["400ms", "1s"],
     }
     drawn = {key: rng.choice(values) for key, values in choices.items()}
-    drawn["leaf_stubs"] = "checked" if drawn["edit_memory"] == "0" else "on"
+    # Checking hides the races of an unread leaf, so the usual memory for edits must come without it too.
+    is_checked = drawn["edit_memory"] == "0" and drawn["log_buffer"] == "32MiB"
+    drawn["leaf_stubs"] = "checked" if is_checked else "on"
     return [f"{key}={value}" for key, value in drawn.items() if key in known]
 
 
