@@ -88,6 +88,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A subscription did not notice a publisher that went back on its timeline](a-publisher-went-back-on-its-timeline.md)
 - [A subscriber kept commits that its publisher had lost](a-publishers-failover-went-unnoticed.md)
 - [At `REPEATABLE READ`, a qualified name gives `40001` for a newer namesake](a-qualified-name-meets-a-newer-namesake.md)
+- [A quick restart of etcd went unnoted for ten seconds](a-quick-restart-of-etcd-went-unnoted.md)
 - [The history window loses the quiet time before a change of primary (open)](a-quiet-spell-is-lost-at-a-change-of-primary.md)
 - [After recover-etcd, the election waited for a repository that was declared lost](a-recovered-etcd-waited-for-a-lost-second.md)
 - [A recovery of etcd that had counted reported a conflict](a-recovery-that-counted-reported-a-conflict.md)

@@ -28,6 +28,8 @@ class Continuity {
   [[nodiscard]] Result<> note(const Step& prove, const std::stop_token& stop) const;
   // Those that were noted before `read_record` ran, and still run after it.
   [[nodiscard]] RanOn ran_on(const Step& read_record, const std::stop_token& stop) const;
+  // A sign that note() may have work to do, which costs etcd nothing. See Etcd::connections().
+  [[nodiscard]] std::uint64_t connections() const { return etcd_.connections(); }
 
  private:
   Etcd& etcd_;

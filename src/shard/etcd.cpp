@@ -119,6 +119,13 @@ class Connection {
                 curl_easy_strerror(outcome));
   }
 
+  // Whether the last request had to connect first.
+  [[nodiscard]] bool was_new() const {
+    long connects = 0;
+    curl_easy_getinfo(curl_.easy(), CURLINFO_NUM_CONNECTS, &connects);
+    return connects > 0;
+  }
+
  private:
   static std::size_t collect(char* bytes, std::size_t /*one*/, std::size_t size, void* into) {
     auto& answer = *static_cast<std::string*>(into);
@@ -287,6 +294,7 @@ class Gateway final : public EtcdGateway {
     }
     return {listed->size(), {running.begin(), running.end()}, std::move(by_member)};
   }
+  std::uint64_t connections() const override { return connections_; }
 
   Result<std::vector<EtcdMember>> members(const std::stop_token& stop) override {
     const Json answer = TRY(call("cluster/member/list", Json::object(), stop));
@@ -412,6 +420,7 @@ class Gateway final : public EtcdGateway {
     std::string url = options_.endpoints[attempt.endpoint];
     if (url.ends_with('/')) url.pop_back();
     std::string answer = TRY(connection->send(url + path, token, body, attempt));
+    if (connection->was_new()) ++connections_;
     const MutexLock lock(mutex_);
     idle_.push_back(std::move(connection));
     return answer;
@@ -429,6 +438,7 @@ class Gateway final : public EtcdGateway {
   const std::shared_ptr<EtcdTls> tls_;
   std::atomic<std::size_t> preferred_ = 0;
   std::atomic<Duration> patience_ = kLeastPatience;
+  std::atomic<std::uint64_t> connections_ = 0;
   Mutex mutex_;
   std::string password_ GUARDED_BY(mutex_);
   std::vector<Login> logins_ GUARDED_BY(mutex_);  // By endpoint.

@@ -92,6 +92,8 @@ class Etcd {
                                                           const std::stop_token& stop = {}) = 0;
 
   [[nodiscard]] virtual EtcdProcesses processes(const std::stop_token& stop) = 0;
+  // How many connections have brought an answer so far. A rise hints at a new process, and proves nothing.
+  [[nodiscard]] virtual std::uint64_t connections() const { return 0; }
 
   [[nodiscard]] virtual Result<std::vector<EtcdMember>> members(const std::stop_token& stop = {}) = 0;
   // After an error the change may still have happened.

@@ -144,6 +144,12 @@ class AgreeingEtcd final : public Etcd {
     return found;
   }
 
+  std::uint64_t connections() const override {
+    std::uint64_t made = any_->connections();
+    for (const auto& [url, member] : endpoints()) made += member->connections();
+    return made;
+  }
+
   Result<std::vector<EtcdMember>> members(const std::stop_token& stop) override {
     return any_->members(stop);
   }

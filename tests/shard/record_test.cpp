@@ -238,6 +238,22 @@ TEST_F(InEtcd, DoesNotWaitOutASilentEndpoint) {
   must(ShardStore(options_).create(two_nodes()));
 }
 
+TEST_F(InEtcd, CountsAConnectionOnceHoweverOftenItIsUsed) {
+  for (const bool needs_agreement : {false, true}) {
+    options_.needs_agreement = needs_agreement;
+    const auto etcd = Etcd::connect(options_);
+    const auto connections_for_reads = [&] {
+      const std::uint64_t before = etcd->connections();
+      for (int left = 5; left > 0; --left) EXPECT_TRUE(fails_with(etcd->get("key"), ErrorCode::kNotFound));
+      return etcd->connections() - before;
+    };
+    EXPECT_EQ(connections_for_reads(), 1);
+    EXPECT_EQ(connections_for_reads(), 0);
+    etcd->set_password("");  // That closes them.
+    EXPECT_EQ(connections_for_reads(), 1);
+  }
+}
+
 TEST_F(InEtcd, TriesTheNextEndpoint) {
   const auto rude = any_port();
   const Task hang_up = start_task("rude", [&](const std::stop_token& stop) {

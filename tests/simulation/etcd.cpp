@@ -60,6 +60,7 @@ class Client final : public Etcd {
     };
     return call<EtcdProcesses>(stop, serve).value_or(EtcdProcesses());
   }
+  std::uint64_t connections() const override { return connections_; }
   Result<std::vector<EtcdEntry>> list(const std::string& /*prefix*/) override { return unsupported(); }
   Result<std::vector<EtcdMember>> members(const std::stop_token& /*stop*/) override { return unsupported(); }
   Result<> add_member(const std::string& /*peer_url*/) override { return unsupported(); }
@@ -77,6 +78,7 @@ class Client final : public Etcd {
       Mutex mutex;
       CondVar answered;
       std::optional<Result<T>> answer;
+      int restarts = 0;  // Of the process that answered.
     };
     if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
     const auto call = std::make_shared<Call>();
@@ -85,17 +87,22 @@ class Client final : public Etcd {
       world().scheduler.sleep_until(world().network.arrival(caller, server->machine));
       const bool away = true_time() < server->away_until;
       Result<T> answer = away ? fail(ErrorCode::kUnavailable, "etcd refused the connection") : serve();
+      if (!away) call->restarts = server->restarts;
       world().scheduler.sleep_until(world().network.arrival(server->machine, caller) +
                                     dice().spread(200us, 5ms));
       call->answer = std::move(answer);
       call->answered.notify_all();
     });
     std::unique_lock lock(call->mutex);
-    if (call->answered.wait_for(lock, stop, kTimeout, [&] { return call->answer.has_value(); }))
+    if (call->answered.wait_for(lock, stop, kTimeout, [&] { return call->answer.has_value(); })) {
+      connections_ = std::max(connections_, call->restarts);
       return *call->answer;
+    }
     if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
     return fail(ErrorCode::kUnavailable, "etcd did not answer");
   }
+
+  int connections_ = 0;
 };
 
 }  // namespace

@@ -379,5 +379,22 @@ TEST(Roles, AStandbyTakesOverWithWhatWasSaved) {
   });
 }
 
+// With three members silent, only the note of etcd's processes rules a rival out.
+TEST(Roles, ARestartOfEtcdThatFailsNoReadIsSoonNoted) {
+  play_script({.zones = {"", "", "", "", ""}}, [](Script& script) {
+    script.sql(kCreate);
+    pass(dice().between(20s, 30s));  // By then the primary's looks are rare.
+    ++script.shard.etcd.restarts;
+    pass(2s);
+    const ShardRecord record = script.shard.record();
+    std::vector<Host*> standbys = script.shard.members();
+    std::erase(standbys, &script.await_primary());
+    standbys.erase(
+        std::ranges::find_if(standbys, [&](const Host* host) { return !record.is_sync(host->config.name); }));
+    for (Host* standby : standbys) Script::power_off(*standby);
+    script.sql(kPay);
+  });
+}
+
 }  // namespace
 }  // namespace tideline::simulation

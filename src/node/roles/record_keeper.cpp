@@ -81,16 +81,22 @@ void RecordKeeper::note_etcds_processes(const std::stop_token& stop) {
     TRY(reread_claim(links_, proven().claimed, stop));
     return check({}, stop);
   };
-  // Members of etcd tend to start around an election, or after it was away.
+  // Until a restart of etcd is noted, the loss of a few members stops writes. Members of etcd tend to start
+  // around an election, or after it was away. A restart that fails no read shows only as a new connection.
+  const Continuity continuity = links_.records.continuity();
   Backoff pause(kRetryGap, kNoteGap);
   Instant due;
+  std::uint64_t connections = 0;
   do {
-    if (!links_.records.answers()) {
+    const bool answers = links_.records.answers();
+    if (!answers || continuity.connections() != connections) {
       pause.reset();
       due = {};
-    } else if (now() >= due) {
+    }
+    if (answers && now() >= due) {
       is_news = false;
-      const bool noted = links_.records.continuity().note(prove, stop).has_value();
+      const bool noted = continuity.note(prove, stop).has_value();
+      connections = continuity.connections();
       if (noted && is_news)
         report_info("etcd.noted", "etcd has new processes, and has kept the shard's record");
       if (noted || !is_news) due = now() + pause.next();
