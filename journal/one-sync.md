@@ -33,7 +33,8 @@ The model has no restarts and no files. Reading the code showed two more needs:
 - A crash can leave a synced tail without its mark, and the node would then acknowledge it as marked. So opening writes that mark.
 - A segment that is full may be recycled before a late mark arrives, which would overwrite its new header. So a flush that fills a segment marks at once.
 
-**What is given up.** A lost disk, with damage on both others, in a power cut within the mark's delay. 0.6.0 reported that loss, and it would now be silent.
+**What is given up.** The power fails within the mark's delay, and all three copies are harmed before their nodes start again. All are damaged, or one is lost and two are damaged, or both standbys are lost and the primary is damaged.
+0.6.0 reported such a loss, and it would now be silent.
 In return, a lost disk and one damaged tail no longer lose the write at all.
 
 ## When marks wait
