@@ -4,6 +4,7 @@
 
 #include "repair/page_comparison.h"
 #include "replication/page_service.h"
+#include "shard/sync_set.h"
 
 namespace tideline::simulation {
 namespace {
@@ -73,7 +74,10 @@ void Watch::check_second_copy(const Host& host, const NodeStatus& status) {
   if (status.state != NodeState::kPrimary || status.history.newest() != record.timeline) return;
   Claim claim{status.saved, true_time()};
   for (const Host* member : shard_.members()) {
-    if (record.is_sync(member->config.name)) claim.starts[member] = member->starts;
+    // The only other copy may have left with a removed member. Such a seat says so, and never vouches.
+    const std::string& name = member->config.name;
+    if (record.is_sync(name) && record.seat(name).incarnation != kAbsent)
+      claim.starts[member] = member->starts;
   }
   if (!claim.starts.empty() && !shard_.address_is_lent) claims_.push_back(std::move(claim));
 }
