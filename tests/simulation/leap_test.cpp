@@ -392,9 +392,12 @@ TEST(Leap, FarBehindAndAsTheOnlyStandbyItStillSavesWrites) {
     Script::power_off(other);
     const Host& primary = script.shard.primary();
     (void)Script::try_sql(primary, "UPDATE stock SET filler = repeat('z', 700)", 5s);
+    simulated::Disk& disk = leap.old.disk();
+    if (dice().one_in(2)) disk.capacity = disk.volume.used_bytes() + 32 * kMiB;
     leap.held = false;
     script.start(leap.old);
     script.sql("INSERT INTO papers VALUES ('saved by n1')");
+    disk.capacity = simulated::Disk().capacity;
     script.start(other);
     leap.check_the_end();
     end_run();

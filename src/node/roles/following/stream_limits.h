@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/common/waiting.h"
 #include "node/peers/standbys.h"
 #include "node/roles/following/admission.h"
 
@@ -15,15 +16,20 @@ class StreamLimits {
   // `redo` is the redo pointer when the stream began. It stands in while the cache is closed.
   [[nodiscard]] StandbyReport report(Lsn redo);
   [[nodiscard]] Lsn horizon(Lsn own_end) const;
-  [[nodiscard]] Lsn disk_limit(Lsn redo, Lsn timeline_start, bool has_gap) const;
+  [[nodiscard]] Lsn disk_limit(Lsn redo, Lsn timeline_start, bool has_gap);
 
  private:
+  [[nodiscard]] bool both_stand_still(Lsn saved, Lsn replayed);
   [[nodiscard]] Lsn oldest_snapshot(txn::Database& database);
 
   const FollowingNode& node_;
   const LeaderLink& link_;
   const Admission& admission_;
   PositionTrail saved_trail_{kLongestUsualLag};
+
+  Mutex mutex_;
+  std::pair<Lsn, Lsn> last_seen_ GUARDED_BY(mutex_);
+  Spell standstill_ GUARDED_BY(mutex_);
 };
 
 }  // namespace tideline
