@@ -13,7 +13,7 @@ MIB = 1 << 20
 def test_a_long_absence_is_made_up_by_copying_changed_pages(new_shard, updates, event):
     """Past 128 MiB of missed log, the node serves before it copies."""
     shard = new_shard()
-    shard.up(settings=["redo_distance=8MiB"])
+    shard.up(settings=[STEADY, "redo_distance=8MiB"])
     shard.sql("CREATE TABLE receipts (id bigint PRIMARY KEY, body bytea NOT NULL)")
     shard.sql("INSERT INTO receipts SELECT n, '' FROM generate_series(1, 100) AS n")
     shard.await_replay()
@@ -23,12 +23,13 @@ def test_a_long_absence_is_made_up_by_copying_changed_pages(new_shard, updates, 
         for _ in range(updates):
             connection.execute("UPDATE receipts SET body = gen_random_bytes(1024)")
     shard.await_archive()
+    shard.await_only_one_behind("n3")
 
     shard.run("cluster", "start", "n3")
     shard.run("status", "--wait", "60s")
     assert f"event={event}" in (shard.dir / "n3.log").read_text()
     rejoin = shard.node("n3")["last_rejoin"]
-    assert rejoin["method"] == "replay" and 0 < rejoin["bytes_copied"] < 100_000_000
+    assert rejoin["method"] == "replay" and 0 < rejoin["bytes_copied"] < updates * 100_000
     shard.await_replay()
     contents = "SELECT * FROM receipts ORDER BY id"
     assert shard.sql(contents, node="n3") == shard.sql(contents)

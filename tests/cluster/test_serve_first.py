@@ -18,14 +18,7 @@ def open_accounts(shard):
 def return_with_a_gap(shard, name):
     """The stopped node misses a change of every account, and then serves without becoming whole."""
     shard.sql("UPDATE accounts SET balance = id % 2 * 2 - 1, note = repeat('b', 400)")
-    missed = shard.saved()
-
-    def nobody_else_needs_it():
-        holders = shard.node(shard.primary())["log"]["held_by"]
-        others = [each for each in holders if each["holder"] not in (f"standby {name}", "checkpoint")]
-        return all(position(each["from_lsn"]) >= missed for each in others)
-
-    eventually(f"only {name} lacks that log", nobody_else_needs_it)
+    shard.await_only_one_behind(name)
     shard.run("cluster", "start", name, env={"TIDELINE_FAULTS": "leap.by_size=fail,gap.before_whole=fail"})
     shard.await_state(name, "standby")
     assert shard.node(name)["last_rejoin"]["whole_seconds"] is None

@@ -191,6 +191,17 @@ class Shard:
             "the archive has caught up", lambda: position(self.status()["archived_lsn"] or "0/0") >= goal
         )
 
+    def await_only_one_behind(self, name):
+        """A node that returns skips only log that nobody else needs, as far as the primary has heard."""
+        missed = self.saved()
+
+        def nobody_else_needs_it():
+            holders = self.node(self.primary())["log"]["held_by"]
+            others = [each for each in holders if each["holder"] not in (f"standby {name}", "checkpoint")]
+            return all(position(each["from_lsn"]) >= missed for each in others)
+
+        eventually(f"only {name} lacks that log", nobody_else_needs_it)
+
 
 class LocalShard(Shard):
     def __init__(self, folder):
