@@ -78,7 +78,9 @@ def held_by_a_late_transaction(shard, *command):
     with psycopg.connect(conninfo, autocommit=True) as early:
         late = psycopg.connect(conninfo, autocommit=True)
         early.execute("BEGIN; SELECT 1")
-        process = subprocess.Popen([PROGRAM, *command, "--dir", shard.dir, "--drain", "10min"])
+        # All that a script starts in the background inherits that SIGINT is ignored.
+        program = ["env", "--default-signal=INT", PROGRAM]
+        process = subprocess.Popen([*program, *command, "--dir", shard.dir, "--drain", "10min"])
         try:
             log = shard.dir / f"{primary}.log"
             eventually("it drains", lambda: "switchover.draining" in log.read_text())

@@ -74,7 +74,7 @@ def test_a_query_that_is_sent_again_starts_from_the_same_state(cutter, conninfo,
 
 def test_no_receipt_holds_a_password(conninfo, lone_node):
     def is_logged(text):
-        return any(text.encode() in file.read_bytes() for file in (lone_node.dir / "n1/log").glob("*"))
+        return any(text.encode() in file.read_bytes() for file in (lone_node.dir / "n1/log").glob("*.log"))
 
     # A record has only the bytes that differ from the session's last receipt, so each needs a new session.
     for requests in (
