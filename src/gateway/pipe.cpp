@@ -66,8 +66,11 @@ std::optional<sql::Diagnostic> Pipe::last_words(End end) {
   const bool is_settled = is_at_rest() && !place_.has(Place::kRepeatsSyncs);
   const bool is_tied = place_.tie != sql::Tie::kNone && is_settled;  // Its node need not be asked.
   if (end != End::kNotNow && !ticket_.empty() && !is_tied) {
-    if (std::exchange(broken_at_, requests_.begin()) != requests_.begin() || requests_.empty())
+    if (std::exchange(broken_at_, requests_.begin()) != requests_.begin() || requests_.empty()) {
       broken_on_.clear();
+      runs_ = 0;
+    }
+    if (!requests_.empty()) ++runs_;
     if (end == End::kBroken && !requests_.empty()) broken_on_.push_back(timeline_);
     paused_since_ = now();
     return std::nullopt;
@@ -159,11 +162,13 @@ Pipe::End Pipe::use(const Target& target) {
 }
 
 // A request that crashes its primary would crash each successor. Every crash is followed by a new timeline.
+// One whose statement_timeout is too short for the standbys' word makes its node end each link on purpose.
 bool Pipe::suspects_request() const {
-  constexpr std::size_t kMostBreaks = 10;
-  if (broken_on_.empty() || broken_at_ != requests_.begin()) return false;
-  const bool outlasted_two = broken_on_.front() != broken_on_.back() && broken_on_.back() != timeline_;
-  return outlasted_two || broken_on_.size() >= kMostBreaks;
+  constexpr int kMostRuns = 10;
+  if (broken_at_ != requests_.begin()) return false;
+  const bool outlasted_two =
+      !broken_on_.empty() && broken_on_.front() != broken_on_.back() && broken_on_.back() != timeline_;
+  return outlasted_two || runs_ >= kMostRuns;
 }
 
 Result<> Pipe::greet(NodeLink& link, ByteView pass, Instant deadline) {

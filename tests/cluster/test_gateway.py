@@ -15,6 +15,7 @@ import psycopg
 import pytest
 from gateways import LEDGER, KeylessPayers, await_port, gateway_metrics, gateway_page, own_gateway
 from harness import STEADY, eventually, running_release, sql, tideline
+from messages import Wire, query
 from postgres import postgres_program
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
@@ -524,3 +525,17 @@ def test_the_read_port_misses_no_write_that_was_relayed(new_shard):
         sql(conninfo, "INSERT INTO t VALUES (2)")
         assert read(reader) is None
     assert sql(for_reads, "SELECT count(*) FROM t") == [(2,)]
+
+
+def test_an_answer_that_is_never_confirmed_in_time_is_not_asked_for_ever(new_shard):
+    shard, conninfo = up(new_shard, settings=[STEADY])
+    sql(conninfo, "CREATE TABLE t (a int)")
+    slow = "stream.before_echo=sleep:300,stream.before_ack=sleep:300"
+    for standby in shard.standbys():
+        shard.run("cluster", "stop", standby)
+        shard.run("cluster", "start", standby, env={"TIDELINE_FAULTS": slow})
+        shard.run("status", "--wait", "90s")
+    with Wire(make_conninfo(conninfo, options="-c statement_timeout=50")) as wire:
+        *_, outcome, ready = wire.ask(query("TABLE t"))
+    # A stall of the machine may let one of its runs time out early, or be confirmed.
+    assert outcome[1] in ("40001", "57014", "SELECT 0") and ready == ("Z", "I")
