@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import time
 
 from control_file import begin_log_at_redo, forget_version_digests
 from harness import STEADY, eventually, position, running_release, tideline
@@ -10,6 +11,7 @@ from test_second_repository import await_second, complete, secret
 from test_wrong_standby import falsify
 
 PAGE = 8192
+QUIET_S = 10  # Twice the cleaner's pause before it wipes old versions.
 BALANCE = "SELECT balance FROM account"
 
 
@@ -32,8 +34,13 @@ def write_pages(shard, node):
 
 def await_clean_up(shard):
     """No command may pace this, since each adds to the audit trail, and so to the log."""
-    seen = []
-    eventually("clean-up is over", lambda: seen.append(shard.saved()) or seen[-200:] == [seen[-1]] * 200)
+    first_seen = {}
+
+    def is_idle():
+        asked_at = time.monotonic()
+        return asked_at - first_seen.setdefault(shard.saved(), time.monotonic()) > QUIET_S
+
+    eventually("clean-up is over", is_idle)
 
 
 def lose_a_write_without_trace(shard, *nodes):
@@ -167,8 +174,13 @@ def miss_a_rollback(shard):
     shard.run("cluster", "stop", "n3")
     shard.run("cluster", "start", "n3")
     shard.sql("UPDATE account SET balance = 150")
-    seen = []
-    eventually("clean-up is over", lambda: seen.append(shard.saved()) or seen[-200:] == [seen[-1]] * 200)
+    first_seen = {}
+
+    def is_idle():
+        asked_at = time.monotonic()
+        return asked_at - first_seen.setdefault(shard.saved(), time.monotonic()) > QUIET_S
+
+    eventually("clean-up is over", is_idle)
     shard.run("restore-point", "good")
     shard.run("restore-point", "later")
     saved = shard.saved()
