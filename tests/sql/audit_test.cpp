@@ -62,8 +62,8 @@ TEST(Secrets, NeverAppear) {
         "CREATE SUBSCRIPTION s CONNECTION 'postgres://u:hush@h/d' PUBLICATION p",
         "CREATE FUNCTION f() RETURNS void AS $$ALTER ROLE a PASSWORD 'hush'$$ LANGUAGE sql",
         "CREATE FUNCTION f() RETURNS void AS 'ALTER ROLE a PASSWORD ''hush''' LANGUAGE sql",
-        "CREATE FUNCTION f() RETURNS void AS $$BEGIN EXECUTE format('ALTER ROLE a PASSWORD %L', 'hush'); "
-        "END$$",
+        ("CREATE FUNCTION f() RETURNS void AS $$BEGIN EXECUTE format('ALTER ROLE a PASSWORD %L', 'hush'); "
+         "END$$"),
         "CREATE FUNCTION f() RETURNS void AS 'ALTER ROLE a PASSWORD ''x'\n'hush''' LANGUAGE sql",
         "CREATE FUNCTION f() RETURNS text AS $$SELECT $c$host=h password=hush$c$ $$",
         "ALTER ROLE a SET app.source = $$postgres://u:hush@h/d$$",
