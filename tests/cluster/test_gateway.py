@@ -527,6 +527,25 @@ def test_the_read_port_misses_no_write_that_was_relayed(new_shard):
     assert sql(for_reads, "SELECT count(*) FROM t") == [(2,)]
 
 
+def test_the_read_port_uses_no_standby_until_a_relayed_primary_has_a_successor(new_shard):
+    with running_release("0.6.0"):
+        shard = new_shard().up()
+        shard.run("pause")
+    old, successor = shard.primary(), shard.standbys()[0]
+    shard.run("cluster", "stop", successor)
+    shard.run("cluster", "start", successor)
+    shard.run("status", "--wait", "90s")
+    shard.run("cluster", "start", "gateway")
+    conninfo, for_reads = (shard.status()[key] for key in ("gateway_conninfo", "gateway_read_conninfo"))
+    sql(conninfo, "CREATE TABLE t (a int); INSERT INTO t VALUES (1)")
+    shard.kill(old)
+    eventually("the gateway misses it", lambda: "refused" in (shard.dir / "gateway.log").read_text())
+    with pytest.raises(psycopg.OperationalError):
+        psycopg.connect(for_reads, connect_timeout=2)
+    shard.run("failover", "--to", successor, "--yes")
+    assert sql(for_reads, "TABLE t") == [(1,)]
+
+
 def test_an_answer_that_is_never_confirmed_in_time_is_not_asked_for_ever(new_shard):
     shard, conninfo = up(new_shard, settings=[STEADY])
     sql(conninfo, "CREATE TABLE t (a int)")
