@@ -27,7 +27,7 @@ def test_a_long_absence_is_made_up_by_copying_changed_pages(new_shard, updates, 
 
     shard.run("cluster", "start", "n3")
     shard.run("status", "--wait", "60s")
-    assert f"event={event}" in (shard.dir / "n3.log").read_text()
+    eventually(f"n3 logs {event}", lambda: f"event={event}" in (shard.dir / "n3.log").read_text())
     rejoin = shard.node("n3")["last_rejoin"]
     assert rejoin["method"] == "replay" and 0 < rejoin["bytes_copied"] < updates * 100_000
     shard.await_replay()

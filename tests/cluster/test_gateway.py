@@ -549,12 +549,13 @@ def test_the_read_port_uses_no_standby_until_a_relayed_primary_has_a_successor(n
 def test_an_answer_that_is_never_confirmed_in_time_is_not_asked_for_ever(new_shard):
     shard, conninfo = up(new_shard, settings=[STEADY])
     sql(conninfo, "CREATE TABLE t (a int)")
-    slow = "stream.before_echo=sleep:300,stream.before_ack=sleep:300"
+    # The second sleeps under a lock that the log's flusher needs, so it must be well below a heartbeat.
+    slow = "stream.before_echo=sleep:300,stream.before_ack=sleep:40"
     for standby in shard.standbys():
         shard.run("cluster", "stop", standby)
         shard.run("cluster", "start", standby, env={"TIDELINE_FAULTS": slow})
         shard.run("status", "--wait", "90s")
-    with Wire(make_conninfo(conninfo, options="-c statement_timeout=50")) as wire:
+    with Wire(make_conninfo(conninfo, options="-c statement_timeout=10")) as wire:
         *_, outcome, ready = wire.ask(query("TABLE t"))
     # A stall of the machine may let one of its runs time out early, or be confirmed.
     assert outcome[1] in ("40001", "57014", "SELECT 0") and ready == ("Z", "I")
