@@ -174,13 +174,7 @@ def miss_a_rollback(shard):
     shard.run("cluster", "stop", "n3")
     shard.run("cluster", "start", "n3")
     shard.sql("UPDATE account SET balance = 150")
-    first_seen = {}
-
-    def is_idle():
-        asked_at = time.monotonic()
-        return asked_at - first_seen.setdefault(shard.saved(), time.monotonic()) > QUIET_S
-
-    eventually("clean-up is over", is_idle)
+    await_clean_up(shard)
     shard.run("restore-point", "good")
     shard.run("restore-point", "later")
     saved = shard.saved()
