@@ -196,6 +196,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Samples in place of old programs](stored-samples.md) | How tests get the data of earlier releases without building them |
 | [Where the time goes](where-the-time-goes.md) | Each phase of the main job beside its limit, and what the nodes wait for |
 | [The account of a disk](disk-account.md) | Every byte and transfer of a payment, by cause |
+| [The drill on 0.7.0](drill-0.7.0.md) | Every run in turn with 0.6.0, and the one that failed |
 | [Full size on 0.7.0](full-size-0.7.0.md) | Every run in turn with 0.6.0, and each target |
 | [The baseline of 0.6.0](baseline-0.6.0.md) | Each rig's runs, and how a rig keeps its primary on the disk |
 | [The baseline](baseline.md) | `cb67008` against later versions |
