@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sql/engine.h"
+#include "sql/exec/serial_reads.h"
 #include "sql/moving.h"
 #include "sql/session/commands.h"
 #include "sql/session/nested_statements.h"
@@ -181,5 +182,29 @@ class Connection final : public Session, private Movable {
   SlowLog& slow_log_;
   ShownActivity shown_;
 };
+
+// The one place where exceptions end.
+template <class Body>
+auto Connection::guarded(Body body) -> Outcome<decltype(body())> {
+  error_text_ = {};
+  if (std::exchange(paused_, false)) cancelled_ = false;
+  runtime_.regain_catalog();
+  try {
+    if constexpr (std::is_void_v<decltype(body())>) {
+      body();
+      return {};
+    } else {
+      return body();
+    }
+  } catch (const ResultChanged& error) {
+    return std::unexpected(handle_failure(error, ResultChanged::kRoutine));
+  } catch (const SqlError& error) {
+    return std::unexpected(handle_failure(conflict_behind(runtime_, error).value_or(error)));
+  } catch (const std::bad_alloc&) {
+    return std::unexpected(handle_failure({sqlstate::kOutOfMemory, "out of memory"}));
+  } catch (const std::exception& error) {
+    return std::unexpected(handle_failure({sqlstate::kInternalError, "internal error: {}", error.what()}));
+  }
+}
 
 }  // namespace tideline::sql
