@@ -330,6 +330,7 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
       throw SqlError(sqlstate::kLimitExceeded, "a session may have {} settings", index);
     memory_.add(name.size());
     entries_.push_back({lowercase(name), {}, {}, {}});
+    ++version_;  // No rollback takes the name back.
   }
   const Definition custom{name, "", any_text};
   const Definition& setting = index < kDefinitions.size() ? kDefinitions[index] : custom;

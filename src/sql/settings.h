@@ -82,7 +82,7 @@ class Settings {
   void save(After after, Bytes& out) const;
   // Each goes through set(), since the bytes come from outside.
   void restore(ByteView saved);
-  // Rises with each commit that has changed any.
+  // Rises with each commit that has changed any, and with each new custom name.
   [[nodiscard]] std::uint64_t version() const { return version_; }
 
   [[nodiscard]] std::optional<Shown> show(std::string_view name) const;

@@ -132,6 +132,7 @@ def test_a_session_keeps_its_state_and_only_its_rights(new_shard):
         clerk.execute("BEGIN; SET app.till = 'undone'; PREPARE double (int) AS SELECT 2 * $1; ROLLBACK")
         clerk.execute("PREPARE gone AS SELECT 1; DEALLOCATE gone; PREPARE all_of AS TABLE changed")
         clerk.execute("INSERT INTO kept VALUES (%s)", [1], prepare=True)
+        clerk.execute("BEGIN; SET app.tried = 'undone'; ROLLBACK")
         sql(conninfo, "ALTER ROLE clerk SET lock_timeout = '9s'; ALTER TABLE changed ADD b int")
         for fault in (crash, switch_over):
             fault(shard)
@@ -142,6 +143,7 @@ def test_a_session_keeps_its_state_and_only_its_rights(new_shard):
                 "7",
                 "3s",
             ]
+            assert one(clerk, "SELECT current_setting('app.tried', true)") == ""
         assert one(clerk, "EXECUTE double (21)") == 42
         for statement, state in (
             ("EXECUTE gone", "26000"),
