@@ -130,9 +130,9 @@ def test_a_session_keeps_its_state_and_only_its_rights(new_shard):
     with session(conninfo, user="clerk", password="dummy", options="-c TimeZone=Asia/Tokyo") as clerk:
         clerk.execute("SET TimeZone = 'Europe/Paris'; SET app.till = '7'; SELECT nextval('numbers')")
         clerk.execute("BEGIN; SET app.till = 'undone'; PREPARE double (int) AS SELECT 2 * $1; ROLLBACK")
+        clerk.execute("BEGIN; SET app.tried = 'undone'; ROLLBACK")
         clerk.execute("PREPARE gone AS SELECT 1; DEALLOCATE gone; PREPARE all_of AS TABLE changed")
         clerk.execute("INSERT INTO kept VALUES (%s)", [1], prepare=True)
-        clerk.execute("BEGIN; SET app.tried = 'undone'; ROLLBACK")
         sql(conninfo, "ALTER ROLE clerk SET lock_timeout = '9s'; ALTER TABLE changed ADD b int")
         for fault in (crash, switch_over):
             fault(shard)
