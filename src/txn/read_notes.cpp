@@ -10,7 +10,17 @@ Lsn moment_of_meeting(const TransactionState& state, const Snapshot::View& view)
   return std::max(view.position, state.reader.dependency);
 }
 
+Read read_of_version(const Snapshot::View& view, TreeId tree, ByteView key) {
+  Read read = Read::of_key(tree, key, view.position, kAllColumns);
+  read.is_strict = true;
+  return read;
+}
+
 }  // namespace
+
+void Transaction::note_version_read(const Snapshot& snapshot, TreeId tree, ByteView key) {
+  if (state_->records(snapshot.view(), tree)) state_->reads->add(read_of_version(snapshot.view(), tree, key));
+}
 
 void TransactionState::note_key_read(const Snapshot::View& view, TreeId tree, ByteView key, Columns columns,
                                      Row& row, bool is_found) {
@@ -33,9 +43,7 @@ void TransactionState::note_outcome(const Snapshot::View& view, TreeId tree, con
     row.writes_at_read = reader.own.writes;
   } else if (outcome == Outcome::kChanged || outcome == Outcome::kGone) {
     // The statement has acted on two moments. An equal row under the same key would not make that good.
-    Read overtaken = Read::of_key(tree, attempt.key, view.position, kAllColumns);
-    overtaken.is_strict = true;
-    reads->add(std::move(overtaken));
+    reads->add(read_of_version(view, tree, attempt.key));
     row.read = 0;
   } else if (outcome == Outcome::kDone && attempt.mode >= RowLock::kNoKeyUpdate) {
     reads->note_hold(std::exchange(row.read, 0), tree, attempt.key);

@@ -290,6 +290,8 @@ class Transaction {
   // False when absent. `key` may be the row's own.
   [[nodiscard]] Result<bool> get(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row,
                                  Fetch fetch = Fetch::kValues, Columns used = kAllColumns);
+  // For a reader that uses the row's header: under kSerializable any later version makes its read untrue.
+  void note_version_read(const Snapshot& snapshot, TreeId tree, ByteView key);
   // Whether a later write, committed or not, gave the row that the snapshot sees another key.
   [[nodiscard]] Result<bool> was_moved_since(const Snapshot& snapshot, TreeId tree, const Row& seen);
   // How often it was updated since, committed or not, before anyone erased it. Nothing if that cannot be

@@ -100,6 +100,8 @@ TEST_F(SerializableTest, EachKindOfReadConflictsWithAChangeToIt) {
                   "UPDATE accounts SET labels = '{new}' WHERE id = 10"},
                  {{"SELECT length(memo) FROM accounts WHERE id = 10"},
                   "UPDATE accounts SET memo = repeat('x', 50000) WHERE id = 10"},
+                 {{"SELECT tideline_version FROM accounts WHERE id = 10"},
+                  "UPDATE accounts SET balance = balance WHERE id = 10"},
                  {{"SELECT balance_of(10)"}, kPay10},
                  {{"DECLARE c CURSOR FOR SELECT balance FROM accounts", "FETCH c"}, kPay10},
                  {{"CREATE TABLE copy AS SELECT balance FROM accounts"}, kPay10},

@@ -34,6 +34,7 @@ Value with_row(const Call& call, const auto& describe) {
   txn::Row row;
   const txn::Snapshot snapshot = must(runtime.transaction.snapshot());
   if (!must(runtime.transaction.get(snapshot, table->tree, key, row, txn::Fetch::kKeys))) return {};
+  runtime.transaction.note_version_read(snapshot, table->tree, key);
   return describe(runtime, snapshot, table->tree, row);
 }
 
