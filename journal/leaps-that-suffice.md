@@ -63,6 +63,11 @@ If a loss's leap is lost together with every record of that loss, the next loss 
 | Option | Outcome |
 |---|---|
 | The first number after each loss waits for the archive | Built by accident, and taken out. An operator who has given up the repository too could take no payment until there was a new one |
-| **`recover-etcd` leaps once more** | Chosen. It covers one forgotten `failover`, with or without a repository, and nothing waits. No fixed count covers a forgotten loss of its own kind, since both runs are then equal |
-| The leap grows with the time of day | It would rest on clocks, and bind neither `setval` nor a short sequence. Not built |
-| The repository notes each loss before it is accepted | It would help only where the repository answers then, and fails before the first upload a second later. Not built |
+| **`recover-etcd` leaps once more** | Kept. It covers one forgotten `failover`, with or without a repository, and nothing waits. No fixed count covers a forgotten loss of its own kind, since both runs are then equal |
+| The first number waits for the archive, unless the repository was given up | An outage of the repository just after the command would stop payments |
+| **The repository notes each loss before it is accepted** | Chosen. The command has just read the repository, so nothing new waits. The next loss takes a later timeline than the note's, and leaps for each timeline in between |
+| The leap grows with the time of day | To outrun any number of forgotten losses it needs about one leap a minute. An hour's outage would then cost a `serial` 600 million numbers, and a week's would put a `bigserial` past 2^53, which JavaScript rounds |
+
+We first dismissed the note, since it matters only if the first upload, a second later, is lost. But a second disaster right after the first is just when that happens.
+
+Without a repository at both losses, the two runs of the last section apply again: the forgotten tenure may have moved the sequence anywhere, and nothing of it survives.

@@ -27,6 +27,7 @@ struct Break {
   // The timeline that it ended, if all the log that it gave up was read, so that sequences and slots know of
   // that. Empty if some is unread.
   std::optional<Timeline> all_read_of;
+  bool follows_forgotten = false;  // The repository knew of an earlier loss that this list lacks.
 
   [[nodiscard]] bool began(Timeline other) const;
   // Whether a log with this history is from before the break, or from a line that never had it. A later

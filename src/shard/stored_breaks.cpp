@@ -35,6 +35,7 @@ Json to_json(const Breaks& breaks) {
                   {"timeline", to_json(each.timeline)}};
     if (each.fork) entry["fork"] = std::to_string(each.fork->offset());
     if (each.all_read_of) entry["all_read_of"] = to_json(*each.all_read_of);
+    if (each.follows_forgotten) entry["follows_forgotten"] = true;
     list.push_back(std::move(entry));
   }
   return list;
@@ -46,6 +47,7 @@ Breaks breaks_of(const Json& list) {
     Break each{.kind = kind_of(entry.at("kind")), .timeline = timeline_of(entry.at("timeline"))};
     if (entry.contains("fork")) each.fork = Lsn(std::stoull(entry.at("fork").get<std::string>()));
     if (entry.contains("all_read_of")) each.all_read_of = timeline_of(entry.at("all_read_of"));
+    each.follows_forgotten = entry.value("follows_forgotten", false);
     breaks.add(each);
   }
   return breaks;

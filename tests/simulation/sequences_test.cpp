@@ -179,10 +179,15 @@ TEST(Sequences, GoOnAfterTheirLeapWithoutTheArchive) {
   });
 }
 
-// The repository hears of none of these losses, and n3 comes to each with the same old disk.
+// The archive gets none of these losses' leaps, and n3 comes to each with the same old disk.
 class RepeatedLosses {
  public:
-  explicit RepeatedLosses(Script& script) : script_(script), left_(script.node("n3")) {
+  enum class Repository : bool { kGivenUp, kAnswersTheCommand };
+
+  explicit RepeatedLosses(Script& script, Repository repository = Repository::kGivenUp)
+      : script_(script),
+        left_(script.node("n3")),
+        losses_{.members = {"n1", "n2"}, .repository = repository == Repository::kGivenUp} {
     script.sql("CREATE SEQUENCE s");
     script.sql("SELECT nextval('s')");
     pass(1min);  // Nodes store how far the archive reaches only now and then.
@@ -192,22 +197,27 @@ class RepeatedLosses {
   }
 
   void by_failover() {
-    accept([](Node& node) -> Result<> {
-      TRY(node.failover(Losses{.members = {"n1", "n2"}, .repository = true}, {}));
+    accept([losses = losses_](Node& node) -> Result<> {
+      TRY(node.failover(losses, {}));
       return {};
     });
   }
 
   void with_etcd() {
     script_.shard.etcd.go_back_to({});
-    accept([](Node& node) -> Result<> {
-      TRY(node.recover_record({.members = {"n1", "n2"}, .repository = true}, true));
+    accept([losses = losses_](Node& node) -> Result<> {
+      TRY(node.recover_record(losses, true));
       return {};
     });
   }
 
  private:
-  void accept(Result<> (*command)(Node&)) {
+  void accept(const std::function<Result<>(Node&)>& command) {
+    if (!losses_.repository) {
+      script_.set_repository_away(false);
+      script_.faults.set_trap("promotion.timeline_started",
+                              [this](Host&) { script_.set_repository_away(true); });
+    }
     Script::put_back(left_, {old_.disk.copy(), old_.marks.copy()});
     script_.start(left_);
     script_.await("the loss is accepted",
@@ -225,6 +235,7 @@ class RepeatedLosses {
 
   Script& script_;
   Host& left_;
+  const Losses losses_;
   MachineCopy old_;
   std::int64_t given_ = 0;
 };
@@ -233,6 +244,18 @@ TEST(Sequences, PassTheLeapOfALossThatEtcdAndEveryNodeHaveForgotten) {
   play_script({}, [](Script& script) {
     RepeatedLosses losses(script);
     losses.by_failover();
+    losses.with_etcd();
+  });
+}
+
+TEST(Sequences, PassTheLeapsOfLossesThatOnlyTheRepositoryRecalls) {
+  play_script({}, [](Script& script) {
+    RepeatedLosses losses(script, RepeatedLosses::Repository::kAnswersTheCommand);
+    const auto earlier = script.shard.etcd.entries;
+    losses.by_failover();
+    script.shard.etcd.go_back_to(earlier);
+    losses.by_failover();
+    losses.with_etcd();
     losses.with_etcd();
   });
 }

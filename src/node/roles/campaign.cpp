@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "base/memory.h"
 #include "node/roles/archived_log.h"
+#include "node/roles/loss_notes.h"
 #include "node/roles/lost_numbers.h"
 #include "node/roles/notices.h"
 #include "node/roles/record_check.h"
@@ -292,11 +293,16 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
     if (record.electing() && may_be_left_behind(record, probed))
       TRY(rule_out_lone_rival(standing, links, record, probed, losses.members, called_off));
   }
-  ShardRecord claim = with_claim(record, links.config.name, known, random_id());
+  const Timeline noted_loss = mandate == Mandate::kAcceptDataLoss
+                                  ? TRY(last_noted_loss(links, losses, standing.stopping()))
+                                  : Timeline();
+  ShardRecord claim = record;
+  claim.claimed = std::max(claim.claimed, noted_loss);
+  claim = with_claim(std::move(claim), links.config.name, known, random_id());
   // It is part of the claim, since followers cut their logs before the timeline is recorded.
   const bool abandons = may_abandon_timeline(record, probed);
   if (mandate == Mandate::kAcceptDataLoss) {
-    claim.breaks.add({.kind = Break::Kind::kLoss, .timeline = claim.claimed});
+    record_loss(links, claim, noted_loss, losses, standing.stopping());
     // That loss is not of archived log. Should this election fail, the next must fetch it.
     claim.awaits_archive = needs_archive;
     claim.lost_repository = needs_archive && losses.repository;

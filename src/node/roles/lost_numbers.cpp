@@ -54,15 +54,20 @@ std::uint64_t count_unfinished_leap(const Breaks& breaks, std::uint64_t reached)
   return breaks.count_losses(std::max<std::uint64_t>(reached, 1) - 1, reached);
 }
 
-// `recover-etcd` has only the nodes' word. Any timeline between the log's and the `loss` may have begun with
+// The record may lack losses. Any timeline between the log's and the `loss` may have begun with
 // another loss, and one more may have had the very number that this one now has.
 std::uint64_t count_forgotten_leaps(const History& history, const Breaks& breaks, std::uint64_t loss) {
   const std::uint64_t reached = reached_by(history, loss - 1);
   return count_unfinished_leap(breaks, reached) + kMostLeapsPerTimeline * (loss - 1 - reached) + 1;
 }
 
-// Whether `recover-etcd` may have recorded it. That starts no timeline of its own.
-bool may_be_recovery(const History& history, const ShardRecord& claim, std::uint64_t loss) {
+// So it is if the repository said so, or if `recover-etcd` may have recorded the loss. That starts no
+// timeline of its own.
+bool may_follow_forgotten(const History& history, const ShardRecord& claim, std::uint64_t loss) {
+  const auto is_unleapt = [&](const Break& each) {
+    return each.follows_forgotten && each.timeline.number >= reached_by(history, loss - 1);
+  };
+  if (std::ranges::any_of(claim.breaks.entries(), is_unleapt)) return true;
   if (loss <= claim.timeline.number) return reached_by(history, loss) != loss;
   const Incarnation led = claim.seat(claim.primary).incarnation;
   return led == Incarnation::kNone || led == kAbsent;
@@ -147,7 +152,7 @@ Result<> leave_lost_numbers_behind(Storage& storage, txn::Database& database, co
   std::uint64_t lost_leaps = 0;
   if (const History history = log.history(); loss != 0) {
     // No client was in between the loss and a leap that this log has yet to make.
-    lost_leaps = may_be_recovery(history, claim, loss)
+    lost_leaps = may_follow_forgotten(history, claim, loss)
                      ? count_forgotten_leaps(history, claim.breaks, loss)
                      : count_lost_leaps(history, claim.breaks, std::min(recorded, loss - 1));
   }

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "node/roles/archived_log.h"
+#include "node/roles/loss_notes.h"
 #include "shard/notice.h"
 #include "shard/rivals.h"
 #include "shard/sync_set.h"
@@ -82,6 +83,15 @@ Result<> require_no_forgotten_change(const ShardRecord& known, const Recollectio
   return {};
 }
 
+Result<> require_no_forgotten_loss(Timeline noted, Reports reports) {
+  const auto recalls = [&](const NodeReport& node) { return node.promised.number >= noted.number; };
+  if (std::ranges::any_of(reports, recalls)) return {};
+  return fail(
+      ErrorCode::kConflict,
+      "the repository recalls an accepted loss that none of these nodes knows of, so the writes since may be "
+      "lost. Nothing was changed; start the newest folders, or add --accept-data-loss");
+}
+
 // The revision to replace, unless etcd's record is as new as anything that the members have seen.
 Result<std::int64_t> revision_to_replace(Links& links, const ShardRecord& known, Reports reports) {
   const auto present = links.records.read_unchecked();
@@ -150,6 +160,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
                 .log;
   const Notices notices =
       is_away ? Notices() : TRY(read_repositorys_notices(links, losses, standing.stopping()));
+  const Timeline noted_loss = is_away ? Timeline() : TRY(last_noted_loss(links, losses, standing.stopping()));
   std::vector<NodeReport> probed = TRY(ask_everyone(standing, links, record, {.patience = kPatience}));
   record.revision = TRY(revision_to_replace(links, known, probed));
   for (const NodeReport& report : probed) {
@@ -179,6 +190,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   const bool leaves_out = record.members.size() < known.members.size();
   const Recollections recollections = recollections_of(probed, losses, notices);
   Result<> whole = require_no_forgotten_change(known, recollections);
+  if (whole) whole = require_no_forgotten_loss(noted_loss, probed);
   if (whole) whole = require_kept_logs(known, probed, losses.members);
   if (whole) whole = require_one_history(known, probed, best_log(record, probed, known.primary));
   if (whole && leaves_out) whole = require_no_sole_holder(known, probed, archive.history);
@@ -191,6 +203,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
         "good, or no machine was put back to older disks, pass --without-repository");
   }
   probed.push_back(archive.as_report());
+  record.claimed = std::max(record.claimed, noted_loss);
   for (const NodeReport& report : probed) record.claimed = std::max(record.claimed, report.promised);
   record = with_claim(record, "", probed, random_id());
 
@@ -231,7 +244,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   if (leaves_out) record.generation += kRecoveryLeap;
   std::ranges::sort(record.sync_set);
   if (losses.members.size() > 1 || record.awaits_archive || !whole)
-    record.breaks.add({.kind = Break::Kind::kLoss, .timeline = record.claimed});
+    record_loss(links, record, noted_loss, losses, standing.stopping());
   // An empty folder answers no peer until etcd has a record, so it has counted as lost until here.
   record.members = known.members;
   if (std::ranges::any_of(reports, [&](const NodeReport& node) { return !known.is_barred(node.name); }))
