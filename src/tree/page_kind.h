@@ -16,7 +16,8 @@ enum class PageKind : std::uint8_t {
   kVersions,
   kMeta,
   kLanes,
-  kReceipt
+  kReceipt,
+  kFates
 };
 
 inline PageKind kind_of(const char* body) { return static_cast<PageKind>(body[0]); }

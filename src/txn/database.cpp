@@ -14,12 +14,14 @@ Result<> Database::start_writing() {
   PageCache& cache = parts_->cache;
   CHECK(cache.writable() && !writable());
   if (!TRY(formatted())) TRY(format_store(cache));
+  TRY(leap_past_lost_ids(cache, parts_->succession.last_loss));
   const Meta meta = TRY(read_meta(cache)).meta;
 
   auto primary = std::make_unique<Primary>();
   primary->space = TRY(Space::open(cache));
   primary->lanes = TRY(Lanes::open(*primary->space, meta.transaction_count));
   primary->receipts = TRY(Receipts::open(*primary->space));
+  primary->fates = std::make_unique<Fates>(*primary->space);
   primary->decided = meta.first_undecided();
   primary->catalog_state = 2 * meta.catalog_version;
   primary->catalog_commit = cache.applied();

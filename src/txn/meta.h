@@ -12,6 +12,7 @@ inline constexpr PageId kMetaPage{1};
 inline constexpr PageId kFirstLanePage{2};
 inline constexpr Owner kVersionPageOwner = 1;
 inline constexpr Owner kReceiptPageOwner = 2;
+inline constexpr Owner kFatesPageOwner = 3;
 
 struct Meta {
   static constexpr std::uint16_t kFormat = 1;  // Of every page that src/tree and src/txn write.
@@ -27,10 +28,14 @@ struct Meta {
   // Earlier ones committed and are saved, or left no row behind. No snapshot holds it back. It is below
   // `settled` only in older data, which lacks it.
   TransactionId decided{};
+  // For these two, see fates.h. Older data has zeros there.
+  std::uint64_t leapt_for = 0;
+  PageNumber fates_directory = 0;
+  std::uint32_t padding = 0;
 
   [[nodiscard]] TransactionId first_undecided() const { return std::max(settled, decided); }
 };
-static_assert(sizeof(Meta) == 48);
+static_assert(sizeof(Meta) == 64);
 
 // What else the meta page holds: the number of the newest receipt page or zero, and UntidyTrees.
 inline constexpr std::size_t kNewestReceiptPageOffset = 1016;

@@ -8,6 +8,7 @@
 #include "txn/cleaner.h"
 #include "txn/commit_line.h"
 #include "txn/database.h"
+#include "txn/fates.h"
 #include "txn/history_window.h"
 #include "txn/lanes.h"
 #include "txn/receipts.h"
@@ -25,6 +26,7 @@ struct Primary {
   std::unique_ptr<Space> space;
   std::unique_ptr<Lanes> lanes;
   std::unique_ptr<Receipts> receipts;
+  std::unique_ptr<Fates> fates;
   Sequences sequences;
   Waypoints waypoints;
   Backlog backlog;

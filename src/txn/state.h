@@ -82,6 +82,7 @@ class TransactionState {
   PagePin meta_page;     // Pinned once the catalog has been written, so that the commit cannot fail.
   PagePin receipt_page;  // Likewise, by Transaction::commit_with_receipt().
   ByteView receipt;
+  PagePin fates_page;  // Likewise, by Transaction::tell_id().
   SummaryBuilder summary;
   NoteWriter notes{database.cache.log(), lane};
   TreeId noted_tree{};  // See Transaction::note_large_values_of().

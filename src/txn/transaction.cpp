@@ -191,6 +191,8 @@ Lsn TransactionState::log_commit() {
   change.stamp_position(status, lane.status().offset + offsetof(StatusRecord, commit));
   const WriteLatch for_receipt = receipt_page ? WriteLatch(receipt_page) : WriteLatch();
   if (receipt_page) Receipts::store(change, for_receipt, receipt);
+  const WriteLatch for_fate = fates_page ? WriteLatch(fates_page) : WriteLatch();
+  if (fates_page) Fates::store_commit(change, for_fate, number_of(lane.id()));
   const auto log_with_time = [&] {
     std::atomic<int>& stamping = database.counters_of(lane.id()).stamping;
     ++stamping;
@@ -233,6 +235,7 @@ void TransactionState::end(Lsn commit_or_aborted) {
   writes_for_id = 0;
   meta_page = {};
   receipt_page = {};
+  fates_page = {};
   summary.truncate({});
   spoiled_since = kUnspoiled;
   has_dropped = is_vital = false;

@@ -69,6 +69,9 @@ enum class Insertion : std::uint8_t {
 enum class LockMode : std::uint8_t { kRead, kLockRows, kWrite, kBlockWrites, kBlockRowLocks, kExclusive };
 constexpr bool is_strong(LockMode mode) { return mode >= LockMode::kBlockWrites; }
 
+// kUnknown if no client was told the transaction's id, or that was long ago.
+enum class Fate : std::uint8_t { kUnknown, kNotBegun, kOpen, kCommitted, kAborted };
+
 struct ListedTableLock {
   std::uint64_t session = 0;
   std::uint64_t table = 0;
@@ -368,6 +371,10 @@ class Transaction {
 
   // Counts as a write, so that no other transaction ever has the id, and a commit is logged.
   [[nodiscard]] Result<TransactionId> claim_id();
+  // The same for an id that a client gets, whose fate is then kept. It may leave once dependency() is saved.
+  [[nodiscard]] Result<TransactionId> tell_id();
+  [[nodiscard]] bool has_told_id() const;
+  [[nodiscard]] Result<Fate> fate_of(std::uint64_t number);
   // Leaves these two parts as one note (notes.h), which shares the fate of the write that it must follow.
   [[nodiscard]] Result<> note(ByteView head, ByteView rest = {});
   // Until the next call or the transaction's end, a value that is_large() and is written to this tree joins

@@ -38,10 +38,11 @@ Result<> OutputGate::wait_until(const Watermark& mark) const {
   return {};
 }
 
-// Not while the output also reports an earlier transaction, or an advisory lock.
+// Not while the output also reports an earlier transaction, or an advisory lock. Nor with a transaction's id,
+// which the next primary could give again.
 bool OutputGate::answers_provisionally() const {
   return runtime_.settings.effects().confirms_at_commit && runtime_.transaction.has_written_data() &&
-         !holds_an_end_ && !runtime_.claims_leadership;
+         !holds_an_end_ && !runtime_.claims_leadership && !runtime_.transaction.has_told_id();
 }
 
 void OutputGate::ask() {
