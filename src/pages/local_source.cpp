@@ -19,6 +19,11 @@ bool bring_up_to_date(PageId id, char* page, ByteView edits) {
   return true;
 }
 
+void add_in_order(std::vector<PageRange>& ranges, PageId page) {
+  if (ranges.empty() || ranges.back().first + ranges.back().count != page) ranges.push_back({page, 0});
+  ++ranges.back().count;
+}
+
 }  // namespace
 
 PageSource::Digest PageSource::Digest::of(const char* page) {
@@ -64,36 +69,44 @@ Result<CopyStart> LocalSource::begin(Lsn at_least) {
 Result<std::vector<PageRange>> LocalSource::changed_since(Lsn since) {
   TRY(await_whole());
   const std::uint64_t count = page_count();
-  std::vector<bool> changed(count);
-  std::vector<bool> unchanged(count);  // By a frame's word.
-  const auto add = [&](PageId page) {
-    if (number_of(page) < count) changed[number_of(page)] = true;
-  };
+  std::vector<PageId> changed;
+  std::vector<PageId> unchanged;  // By a frame's word.
   // In the order in which a change moves: frames, pending edits, files.
   for (Frame& frame : parts_.table.frames()) {
     if (!frame.dirty()) continue;
     // By its page, since the frame cannot be pinned while somebody tries to evict it, even in vain.
     const PagePin pin = parts_.table.find(frame.id);
-    if (!pin || !pin.frame().loaded() || number_of(pin.id()) >= count) continue;
+    if (!pin || !pin.frame().loaded()) continue;
     const ReadLatch latch(pin);
-    if (latch.position() > since) add(pin.id());
-    if (latch.position() <= since && pin.frame().ready()) unchanged[number_of(pin.id())] = true;
+    if (latch.position() > since) changed.push_back(pin.id());
+    if (latch.position() <= since && pin.frame().ready()) unchanged.push_back(pin.id());
   }
-  std::ranges::for_each(parts_.pending.pages_past(since), add);
+  std::ranges::copy(parts_.pending.pages_past(since), std::back_inserter(changed));
+  sort_and_deduplicate(changed);
+  sort_and_deduplicate(unchanged);
+
+  // Then no page was on disk past `since` when the cache opened, so only versions in memory can matter.
+  const bool was_open = parts_.position.consistent_at <= since;
+  const std::uint64_t batch = was_open ? VersionSummary::kBlockVersions : kVersionBatchPages;
   std::vector<PageRange> ranges;
   std::vector<PageVersion> versions;
-  for (std::uint64_t first = 0; first < count; first += versions.size()) {
-    versions.resize(std::min(kVersionBatchPages, count - first));
-    TRY(parts_.base.read_versions(PageId{first}, versions));
-    for (std::uint64_t page = first; page < first + versions.size(); ++page) {
-      const PageVersion version = versions[page - first];
+  auto next_changed = changed.begin();
+  for (PageId first{0}; number_of(first) < count; first = first + batch) {
+    const PageId end{std::min(count, number_of(first) + batch)};
+    if (was_open && !parts_.files->positions().has_recorded_past(first, since)) {
+      while (next_changed != changed.end() && *next_changed < end) add_in_order(ranges, *next_changed++);
+      continue;
+    }
+    versions.resize(number_of(end) - number_of(first));
+    TRY(parts_.base.read_versions(first, versions));
+    for (PageId page = first; page < end; page = page + 1) {
+      const PageVersion version = versions[number_of(page) - number_of(first)];
+      const bool is_in_memory = next_changed != changed.end() && *next_changed == page;
+      if (is_in_memory) ++next_changed;
       // Without an exact version, all that is known is that the page was on disk when the cache opened.
-      const bool old = version.exact ? version.position <= since
-                                     : unchanged[page] || parts_.position.consistent_at <= since;
-      if (old && !changed[page]) continue;
-      if (ranges.empty() || ranges.back().first + ranges.back().count != PageId{page})
-        ranges.push_back({PageId{page}, 0});
-      ++ranges.back().count;
+      const bool old =
+          version.exact ? version.position <= since : was_open || std::ranges::binary_search(unchanged, page);
+      if (is_in_memory || !old) add_in_order(ranges, page);
     }
   }
   return ranges;

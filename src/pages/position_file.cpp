@@ -284,6 +284,14 @@ Result<> PositionFile::read(PageId first, std::span<PageVersion> versions) {
   return {};
 }
 
+bool PositionFile::has_recorded_past(PageId page, Lsn position) {
+  Stripe& stripe = stripe_of(number_of(page) / kChunkVersions);
+  const std::lock_guard lock(stripe.mutex);
+  const auto found = stripe.chunks.find(number_of(page) / kChunkVersions);
+  return found != stripe.chunks.end() &&
+         found->second->newest_recorded.at(number_of(page) % kChunkVersions / kBlockVersions) > position;
+}
+
 Result<> PositionFile::record_hole(PageId page, Lsn position) {
   return set(page, position + kHoleMark, true);
 }
@@ -366,6 +374,8 @@ Result<> PositionFile::set(PageId page, Lsn position, bool overrule) {
 
 void PositionFile::add_recent(PageId page, Chunk& chunk, Lsn version) {
   const std::uint64_t index = number_of(page) / kChunkVersions;
+  Lsn& newest = chunk.newest_recorded.at(number_of(page) % kChunkVersions / kBlockVersions);
+  newest = std::max(newest, position_in(version));
   if (chunk.recent.empty()) stripe_of(index).changed.insert(index);
   if (chunk.recent.insert_or_assign(number_of(page) % kChunkVersions, version).second) ++recent_count_;
 }

@@ -51,6 +51,9 @@ class PositionFile {
 
   // Those from `first` on.
   [[nodiscard]] Result<> read(PageId first, std::span<PageVersion> versions);
+  // Whether the block of this page has taken a version past `position` since the files were opened. It reads
+  // nothing.
+  [[nodiscard]] bool has_recorded_past(PageId page, Lsn position);
   // After the page was written in its place.
   [[nodiscard]] Result<> record_written(PageId page, Lsn position);
   // For a page that is known to be stored at this position, in whichever way.
@@ -114,6 +117,7 @@ class PositionFile {
     [[nodiscard]] std::pair<Lsn, bool> current(std::uint64_t at) const;
 
     boost::unordered_flat_map<std::uint16_t, Lsn> recent;
+    std::array<Lsn, kChunkBlocks> newest_recorded{};
     VersionSummary summary;  // Of the unread blocks too.
     bool newly_logged = false;
     bool broken_seal = false;  // When it was read.

@@ -3,6 +3,7 @@
 
 #include "base/checksum.h"
 #include "pages/edit.h"
+#include "pages/parts.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
 #include "support/page_load.h"
@@ -266,6 +267,21 @@ TEST(PageSource, ChangedSinceCoversWrittenAndCachedChangesAndNothingElse) {
   }
   EXPECT_EQ(while_cached, changed);
   EXPECT_EQ(named(), changed);
+}
+
+TEST(PageSource, ChangedSinceLoadsNoVersionsOfPagesThatWereNotWrittenSinceTheCacheOpened) {
+  TestStorage node;
+  node.lead();
+  PageFiles& files = *node.cache->parts().files;
+  must(files.grow(1 << 18, PageFiles::Growth::kSparse));
+  const Lsn since = node.log->end();
+  std::mt19937_64 random(6);
+  change_pages(*node.cache, random, {PageId{700}, 1}, 1);
+  ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+  must(node.cache->checkpoint());
+  const std::size_t memory = files.positions().memory();
+  EXPECT_EQ(must(node.cache->source().changed_since(since)), (std::vector<PageRange>{{PageId{700}, 1}}));
+  EXPECT_EQ(files.positions().memory(), memory);
 }
 
 TEST(PageSource, DigestsNoticeDamageOnDiskBehindAGoodCachedCopy) {
