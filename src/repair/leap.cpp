@@ -1,8 +1,9 @@
 #include "repair/leap.h"
 
-#include "pages/edit.h"
-#include "repair/log_excerpt.h"
+#include "log/data_folder.h"
+#include "pages/page.h"
 #include "runtime/fault.h"
+#include "runtime/holes.h"
 
 namespace tideline {
 namespace {
@@ -10,14 +11,21 @@ namespace {
 // Less is fetched and replayed in a few tenths of a second, and the node stays whole.
 constexpr std::uint64_t kLeastLeapBytes = 128 * kMiB;
 constexpr std::uint64_t kLeastOverruledBytes = 64 * kKiB;
-// What scattered pages are taken to be copied at, beside the live log.
-constexpr double kCopiedBytesPerSecond = 400.0 * kMiB;
-constexpr std::uint64_t kSampleBytes = 2 * kMiB;
-constexpr std::uint64_t kUsualLogForEachPage = 2 * kKiB;
+// A node that kept running starts no process, and keeps its warm pages if it replays.
+constexpr std::uint64_t kTimesMoreWithOpenCache = 4;
+
+Result<std::uint64_t> occupied_by_pages(const Control& control) {
+  const Path folder = control.data_dir() / data_folder::kPages;
+  std::uint64_t bytes = 0;
+  for (const std::string& name : TRY(list_directory(folder))) {
+    if (name.ends_with(".pages")) bytes += occupied_bytes(TRY(File::open(folder / name, {})));
+  }
+  return bytes;
+}
 
 }  // namespace
 
-std::optional<Lsn> leap_target(const RepairFacts& facts, Lsn members_have) {
+std::optional<Lsn> leap_target(const RepairFacts& facts, Lsn members_have, Cache cache) {
   const PrimaryFacts& primary = facts.primary;
   const RepairPlan plan = plan_repair(facts);
   if (!primary.recorded() || primary.starved || plan.pages != PagesToCopy::kNone || plan.cuts ||
@@ -30,25 +38,21 @@ std::optional<Lsn> leap_target(const RepairFacts& facts, Lsn members_have) {
   const bool archive_keeps_up = members_have.bytes_since(archived) <= archived.bytes_since(plan.fork);
   const Lsn target =
       std::min(primary.saved, std::max(primary.needed_by_others, archive_keeps_up ? members_have : Lsn()));
-  const std::uint64_t least = fault_point("leap.by_size") ? kLeastLeapBytes : kLeastOverruledBytes;
+  const std::uint64_t least = (fault_point("leap.by_size") ? kLeastLeapBytes : kLeastOverruledBytes) *
+                              (cache == Cache::kOpen ? kTimesMoreWithOpenCache : 1);
   return target.bytes_since(plan.fork) >= least ? std::optional(target) : std::nullopt;
 }
 
-Result<> weigh_leap(const LeapFacts& facts, Lsn target) {
-  const ControlState& state = facts.repair.state;
+// Only new pages and large values take more space, and each took about as much log as it holds.
+Result<> require_room_to_leap(const Control& control, Lsn target, std::uint64_t free_bytes,
+                              const std::function<Result<std::uint64_t>()>& primarys_pages) {
+  const ControlState state = control.state();
   const std::uint64_t skipped = target.bytes_since(state.gap_from.value_or(state.redo));
-  // New pages take about as much log as they hold.
-  const std::uint64_t most = state.page_count * kPageBytes + skipped;
-  const std::uint64_t to_copy =
-      std::min(most, skipped / std::max<std::uint64_t>(facts.log_for_each_page, 1) * kPageBytes);
-  if (static_cast<double>(to_copy) > kCopiedBytesPerSecond * to_seconds(facts.deadline)) {
-    return fail(ErrorCode::kTimeout, "up to {} MiB of pages would not be copied within rejoin_deadline",
-                to_copy / kMiB);
-  }
-  // Only new pages and large values take more space, and the records of the values that they replace then go.
-  if (const std::uint64_t needed = std::min(to_copy, skipped); needed > facts.free_bytes)
-    return fail(ErrorCode::kDiskFull, "the pages may take {} MiB, and the disk lacks room", needed / kMiB);
-  return {};
+  if (skipped <= free_bytes) return {};
+  const std::uint64_t all = TRY(primarys_pages()) * kPageBytes;
+  const std::uint64_t needed = std::min(skipped, all - std::min(all, TRY(occupied_by_pages(control))));
+  if (needed <= free_bytes) return {};
+  return fail(ErrorCode::kDiskFull, "the pages may take {} MiB, and the disk lacks room", needed / kMiB);
 }
 
 Result<> leap(DataFolder& folder, Lsn target) {
@@ -63,20 +67,6 @@ Result<> leap(DataFolder& folder, Lsn target) {
     TRY(fault_point("leap.before_restart"));
     return folder.log().restart_at(target, folder.log().history());
   });
-}
-
-std::uint64_t sample_log_for_each_page(Log& log) {
-  const Retention::Hold hold = log.retention().hold_all("weighing a leap");
-  const Lsn end = log.flushed().get();
-  Bytes raw(std::min(kSampleBytes, end.bytes_since(hold.position())), '\0');
-  const Lsn start(end.offset() - raw.size());
-  if (raw.size() < kSampleBytes || !log.read_raw(start, raw)) return kUsualLogForEachPage;
-  std::vector<PageId> pages;
-  const LogExcerpt excerpt = LogExcerpt::within(raw, start, log.history());
-  for (RecordCursor cursor = excerpt.cursor(); const auto record = cursor.next();)
-    (void)for_each_edit(record->edits, [&](const Edit& edit) { pages.push_back(edit.page); });
-  sort_and_deduplicate(pages);
-  return pages.empty() ? kUsualLogForEachPage : raw.size() / pages.size();
 }
 
 }  // namespace tideline

@@ -7,25 +7,20 @@
 
 namespace tideline {
 
-struct LeapFacts {
-  RepairFacts repair;
-  // Bytes of log for each page that it changes, by a sample of this node's own. The less, the more to copy.
-  std::uint64_t log_for_each_page = 0;
-  std::uint64_t free_bytes = 0;  // Beyond the disk's reserve.
-  Duration deadline{};           // For being whole.
-};
+// An open one goes with a leap, and so do its clients.
+enum class Cache : bool { kClosed, kOpen };
 
 // Where the log would start anew, if the node has missed so much that replay would keep readers waiting, and
 // needs no other repair. Every other member has the log before `members_have`.
-[[nodiscard]] std::optional<Lsn> leap_target(const RepairFacts& facts, Lsn members_have);
-// Why the pages would be too many to copy, if so. A pure function.
-[[nodiscard]] Result<> weigh_leap(const LeapFacts& facts, Lsn target);
+[[nodiscard]] std::optional<Lsn> leap_target(const RepairFacts& facts, Lsn members_have,
+                                             Cache cache = Cache::kClosed);
+
+// kDiskFull if the pages that changed may not fit. `primarys_pages` is asked only after a long absence.
+[[nodiscard]] Result<> require_room_to_leap(const Control& control, Lsn target, std::uint64_t free_bytes,
+                                            const std::function<Result<std::uint64_t>()>& primarys_pages);
 
 // With the cache closed, and nothing received. After an error or a crash the folder is as before, or has a
 // gap.
 [[nodiscard]] Result<> leap(DataFolder& folder, Lsn target);
-
-// See LeapFacts.
-[[nodiscard]] std::uint64_t sample_log_for_each_page(Log& log);
 
 }  // namespace tideline

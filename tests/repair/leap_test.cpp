@@ -215,14 +215,21 @@ TEST_F(LeapChoice, APrimaryThatWaitsForThisNodeGetsItsFlushFirst) {
   EXPECT_EQ(leap_target(facts_, facts_.primary.saved), std::nullopt);
 }
 
-TEST_F(LeapChoice, ThePagesMustFitTheDeadlineAndTheDisk) {
-  LeapFacts leap{.repair = facts_, .log_for_each_page = 2 * kKiB, .free_bytes = 100 * kGiB, .deadline = 5min};
-  EXPECT_TRUE(weigh_leap(leap, kEnd + 4 * kGiB));
-  EXPECT_TRUE(fails_with(weigh_leap(leap, kEnd + 40 * kGiB), ErrorCode::kTimeout));
-  leap.repair.state.page_count = 1 << 20;
-  EXPECT_TRUE(weigh_leap(leap, kEnd + 40 * kGiB));
-  leap.free_bytes = kGiB;
-  EXPECT_TRUE(fails_with(weigh_leap(leap, kEnd + 4 * kGiB), ErrorCode::kDiskFull));
+TEST_F(LeapChoice, AnOpenCacheIsGivenUpOnlyAfterALongerAbsence) {
+  facts_.primary.archived = facts_.primary.needed_by_others = kEnd + 256 * kMiB;
+  EXPECT_EQ(leap_target(facts_, kEnd + 256 * kMiB), kEnd + 256 * kMiB);
+  EXPECT_EQ(leap_target(facts_, kEnd + 256 * kMiB, Cache::kOpen), std::nullopt);
+  EXPECT_EQ(leap_target(facts_, kEnd + 512 * kMiB, Cache::kOpen), kEnd + 512 * kMiB);
+}
+
+TEST_F(Leaping, HoweverLongTheAbsenceOnlyThePagesMustFitTheDisk) {
+  const auto room_for = [&](std::uint64_t skipped, std::uint64_t primarys_bytes) {
+    return require_room_to_leap(*node_.control, Lsn(skipped), 10 * kGiB,
+                                [=] { return Result<std::uint64_t>(primarys_bytes / kPageBytes); });
+  };
+  EXPECT_TRUE(room_for(10 * kGiB, 2000 * kGiB));
+  EXPECT_TRUE(room_for(2000 * kGiB, 10 * kGiB + kEveryPage.count * kPageBytes));
+  EXPECT_TRUE(fails_with(room_for(11 * kGiB, 11 * kGiB), ErrorCode::kDiskFull));
 }
 
 }  // namespace

@@ -74,12 +74,16 @@ class Leap {
     script.await("another node leads", [&] { return &script.await_primary() != &old; });
   }
 
-  void write_meanwhile() {
+  void move_meanwhile() {
     for (int i = 0; i < 10; ++i)
       script.await("goods move", [&] { return move(script.shard.primary(), kMovingRows, 50).has_value(); });
     script.sql(
         "CREATE TABLE IF NOT EXISTS papers (body text);"
         "INSERT INTO papers SELECT repeat(md5(random()::text), 220) FROM generate_series(1, 30)");
+  }
+
+  void write_meanwhile() {
+    move_meanwhile();
     script.await_health();
     script.await_archive();
     pass(5s);  // The primary has seen that in the archive.
@@ -217,6 +221,46 @@ TEST(Leap, ANodeServesBeforeItIsWholeAndCanLeadAfterwards) {
     must("a switchover", switch_over("n1"));
     leap.load().await_writes("a switchover to n1");
   });
+}
+
+TEST(Leap, ItServesFirstThoughItsPagesWouldMissTheDeadline) {
+  Shape shape = shape_of(3);
+  shape.adjust = [usual = shape.adjust](Config& config) {
+    usual(config);
+    config.rejoin_deadline = 1ms;
+  };
+  play_script(shape, [](Script& script) {
+    Leap leap(script);
+    leap.lose_the_primary();
+    leap.write_meanwhile();
+    leap.return_with_a_gap();
+    leap.check_the_end();
+    end_run();
+  });
+}
+
+TEST(Leap, APrimaryOrAStandbyThatKeptRunningLeapsToo) {
+  for (const bool leads : {true, false}) {
+    SCOPED_TRACE(leads);
+    play_script(shape_of(3), [leads](Script& script) {
+      Leap leap(script);
+      if (!leads)
+        must("a switchover",
+             script.command("switchover", leap.old, [](Node& node) { return node.switchover("n2"); }));
+      script.await_health();
+      leap.start_load();
+      pass(dice().between(0s, 2s));
+      script.isolate(leap.old, 60s);
+      const Instant healed = now() + 60s;
+      script.await("another node leads", [&] { return &script.await_primary() != &leap.old; });
+      leap.move_meanwhile();
+      pass(healed - now());
+      script.await("n1 leaps", [&] { return leap.leaps > 0 && leap.old.has_gap(); });
+      leap.await_reads();
+      leap.check_the_end();
+      end_run();
+    });
+  }
 }
 
 TEST(Leap, ItLosesPowerAtAnyStep) {

@@ -16,7 +16,7 @@ class Follower {
 
   role::Parted run() {
     Result<> outcome = repairs_.prepare();
-    if (outcome && node_.service.instance() == nullptr) outcome = leap_if_far_behind(node_, link_, choice_);
+    if (outcome) outcome = leap_if_far_behind(node_, link_, choice_);
     if (outcome) outcome = stream();
     if (outcome && by_pages_ && !link_.receiver().failure() && !node_.turn.stop.stop_requested())
       outcome = copy_and_stream();

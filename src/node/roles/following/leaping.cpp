@@ -42,16 +42,18 @@ Result<> require_successor(const FollowingNode& node, const LeaderLink& link) {
   return fail(ErrorCode::kUnavailable, "no other standby that could lead is whole and current");
 }
 
-Result<> require_fit_to_leap(const FollowingNode& node, const LeaderLink& link, const RepairFacts& facts,
-                             Lsn target) {
+Result<> require_fit_to_leap(const FollowingNode& node, const LeaderLink& link, Lsn target) {
   if (node.links.records.known()->level < FeatureLevel::kRelease7 || needs_vetting(node.storage))
     return fail(ErrorCode::kUnsupported, "the upgrade has not finished");
   const ReservedDisk disk = TRY(tightest_disk(node.config.data_dir, LogOptions().reserve_bytes));
-  TRY(weigh_leap({.repair = facts,
-                  .log_for_each_page = sample_log_for_each_page(node.storage.log()),
-                  .free_bytes = disk.free_bytes - std::min(disk.free_bytes, disk.reserve_bytes),
-                  .deadline = node.config.rejoin_deadline},
-                 target));
+  const auto primarys_pages = [&]() -> Result<std::uint64_t> {
+    const auto pages = RemotePages::at(node.links.peers->self(), peer_route(node.config, link.leader()));
+    const OnStop interrupt(node.turn.stop, [&] { pages->interrupt(); });
+    return TRY(pages->begin({})).page_count;
+  };
+  TRY(require_room_to_leap(node.storage.control(), target,
+                           disk.free_bytes - std::min(disk.free_bytes, disk.reserve_bytes), primarys_pages));
+  TRY(node.storage.await_flush(node.config.failover_timeout));
   return require_successor(node, link);
 }
 
@@ -59,12 +61,14 @@ Result<> require_fit_to_leap(const FollowingNode& node, const LeaderLink& link, 
 
 Result<> leap_if_far_behind(const FollowingNode& node, const LeaderLink& link, const RepairChoice& choice) {
   const RepairFacts facts = choice.facts();
-  const std::optional<Lsn> target = leap_target(facts, held_by_other_members(node, link.last_report()));
+  const Cache cache = node.service.instance() != nullptr ? Cache::kOpen : Cache::kClosed;
+  const std::optional<Lsn> target = leap_target(facts, held_by_other_members(node, link.last_report()), cache);
   if (!target || choice.resync_waits()) return {};
-  if (const Result<> fit = require_fit_to_leap(node, link, facts, *target); !fit) {
+  if (const Result<> fit = require_fit_to_leap(node, link, *target); !fit) {
     report_info("catch_up.chosen", "it catches up before it serves, since {}", fit.error().message);
     return {};
   }
+  if (cache == Cache::kOpen) node.service.close_instance(NodeState::kCatchingUp, "skipping the log that it missed");
   TRY(leap(node.storage, *target));
   report_info("gap.opened",
               "it skips {} MiB of log, to {}, and takes the pages that changed from the primary",

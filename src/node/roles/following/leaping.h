@@ -6,7 +6,7 @@
 
 namespace tideline {
 
-// After the repairs, with the cache closed and the link connected.
+// After the repairs, with the link connected.
 [[nodiscard]] Result<> leap_if_far_behind(const FollowingNode& node, const LeaderLink& link,
                                           const RepairChoice& choice);
 
