@@ -23,7 +23,7 @@ class GapFill {
   GapFill(Control& control, PageCache::Parts& parts, PageSource& source, std::stop_token stop)
       : control_(control), parts_(parts), gap_(*parts.base.gap()), source_(source), stop_(std::move(stop)) {}
 
-  Result<> run(const std::function<Lsn()>& archived) {
+  Result<> run(const std::function<Lsn()>& archived, const AfterListing& after_listing) {
     // A copy must hold all that the files and patches may, and the list must name every page that this node
     // has written since it leapt: a crash may have torn that, and no log would mend it.
     if (TRY(source_.begin(parts_.position.consistent_at)).history != parts_.log.history())
@@ -39,6 +39,7 @@ class GapFill {
     TRY(parts_.pending.await_inherited());
     gap_.narrow_to(changed_);
     report_info("gap.listed", "{} MiB of pages are to copy", gap_.pages_left() * kPageBytes / kMiB);
+    if (after_listing) after_listing(changed_);
     TRY(copy_all(Pass::kTrees));
     TRY(copy_all(Pass::kValues));
     if (gap_.pages_left() > 0)
@@ -167,10 +168,11 @@ class GapFill {
 }  // namespace
 
 Result<std::uint64_t> fill_gap(Control& control, PageCache& cache, PageSource& primary,
-                               const std::function<Lsn()>& archived, const std::stop_token& stop) {
+                               const std::function<Lsn()>& archived, const std::stop_token& stop,
+                               const AfterListing& after_listing) {
   PageCache::Parts& parts = cache.parts();
   if (parts.base.gap() == nullptr) return 0;
-  TRY(GapFill(control, parts, primary, stop).run(archived));
+  TRY(GapFill(control, parts, primary, stop).run(archived, after_listing));
   return parts.gap_copies->bytes_copied();
 }
 

@@ -117,6 +117,12 @@ class PendingEdits {
   void warm_for_loading(std::span<Frame* const> frames) const;
   void warm_for_shelving(std::span<Frame* const> frames) const;
 
+  // Counts edits that are kept elsewhere for now, so that the frames make way for them.
+  void lend_memory(std::size_t before, std::size_t after) {
+    if (after > before) budget_.accept(memory() + (after - before));
+    account(before, after);
+  }
+
   // For the merger.
 
   [[nodiscard]] std::size_t memory() const { return memory_.load(std::memory_order_relaxed); }

@@ -4,6 +4,7 @@
 #include "log/old_log.h"
 #include "pages/gap_fill.h"
 #include "pages/patches.h"
+#include "repair/missed_log.h"
 #include "runtime/fault.h"
 #include "runtime/promise.h"
 #include "support/page_load.h"
@@ -61,6 +62,8 @@ class Leaping : public testing::Test {
     change(kMoving);
     node_.open_log();
     CHECK(!node_.control->state().patches.empty());
+    missed_ = must(reserve_missed_log(*node_.control, *node_.log, primary_.log->end(),
+                                      std::bind_front(&Leaping::ask, this), {}));
     OpenFolder folder(node_);
     must(leap(folder, primary_.log->end()));
     node_.open_cache();
@@ -73,6 +76,19 @@ class Leaping : public testing::Test {
 
   Result<std::uint64_t> fill(const std::stop_token& stop = {}) {
     return fill_gap(*node_.control, *node_.cache, primary_.cache->source(), Lsn::max, stop);
+  }
+
+  Result<Bytes> ask(ByteView request, const std::stop_token& /*stop*/) {
+    if (++requests_ == answer_to_lose_) return Bytes();
+    return answer_about_missed_log(*primary_.log, request, [](std::optional<Lsn>) { return Result<>(); });
+  }
+
+  // Gives the bytes that were copied all the same.
+  std::uint64_t fill_with_edits() {
+    return must(fill_gap(*node_.control, *node_.cache, primary_.cache->source(), Lsn::max, {},
+                         [this](std::span<const PageRange> changed) {
+                           spared_ = take_missed_edits(*node_.cache, changed, *missed_, {});
+                         }));
   }
 
   // Readers then get copies, and nobody else does.
@@ -93,6 +109,10 @@ class Leaping : public testing::Test {
   std::mt19937_64 random_{1};
   TestStorage primary_;
   TestStorage node_{patching(16 * kMiB)};
+  std::unique_ptr<MissedLog> missed_;
+  std::atomic<int> requests_ = 0;
+  int answer_to_lose_ = 0;
+  Result<std::uint64_t> spared_;
 };
 
 TEST_F(Leaping, ReadersGetEveryPageBeforeTheNodeIsWhole) {
@@ -106,6 +126,24 @@ TEST_F(Leaping, OnlyThePagesThatChangedAreCopiedAndTheOthersKeepTheirPatches) {
   EXPECT_LE(must(fill()), kMoving.count * kPageBytes);
   EXPECT_FALSE(node_.control->state().gap_from);
   node_.crash();
+  expect_the_primarys_pages();
+}
+
+TEST_F(Leaping, TheMissedEditsGoBetweenThePatchesAndTheLiveOnesInPlaceOfCopies) {
+  change(kMoving);
+  node_.follow(primary_);
+  node_.catch_up_with(primary_);
+  EXPECT_LT(fill_with_edits(), kMoving.count / 10 * kPageBytes);
+  EXPECT_GT(must(spared_), kMoving.count * 9 / 10);
+  EXPECT_FALSE(node_.control->state().gap_from);
+  node_.crash();
+  expect_the_primarys_pages();
+}
+
+TEST_F(Leaping, WithoutOneSliceOfTheMissedLogEveryPageIsCopied) {
+  answer_to_lose_ = 3;
+  EXPECT_GT(fill_with_edits(), kMoving.count * 9 / 10 * kPageBytes);
+  EXPECT_TRUE(fails_with(spared_, ErrorCode::kUnavailable));
   expect_the_primarys_pages();
 }
 

@@ -70,7 +70,7 @@ Faults::Faults(Shard& shard) : shard_(shard) {
   // Nor is so little worth packing, or sharing among threads, so half of the runs force each of those.
   std::set<std::string_view> overruled;
   for (const char* point : {"pages.share_by_cost", "pages.patches_by_size", "stream.threads_by_size",
-                            "replay.reader_deals", "resync.has_room", "leap.by_size"}) {
+                            "replay.reader_deals", "resync.has_room", "leap.by_size", "gap.edits_by_size"}) {
     if (dice().one_in(2)) overruled.insert(point);
   }
   world().at_fault_point = [this, spell, overruled](std::string_view point) -> Result<> {
@@ -83,6 +83,7 @@ Faults::Faults(Shard& shard) : shard_(shard) {
     if (point == "log.kept.before_keep") count("log segments kept");
     if (point == "log.kept.before_install") count("collections of kept log");
     if (point == "pages.give_back_places") count("returns of logged pages' space");
+    if (point == "gap.before_edits") count("gaps filled with edits");
     if (point == "gap.before_whole") count("gaps filled");
     if (point == "pages.merge") count("merges of pending edits");
     if (point == "checkpoint.patches_written") count("patch files written");

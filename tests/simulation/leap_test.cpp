@@ -31,6 +31,8 @@ class Leap {
     world().at_fault_point = [this, usual = world().at_fault_point](std::string_view point) -> Result<> {
       if (point == "leap.by_size")
         return leapers.contains(Host::current()) ? fail(ErrorCode::kUnavailable, "small") : Result<>();
+      if (point == "gap.edits_by_size" || (point == "gap.by_edits" && !by_edits))
+        return fail(ErrorCode::kUnavailable, "overruled");
       if (point == "gap.before_list") pass(list_delay_);
       if (point == "gap.batch" && held) return fail(ErrorCode::kDiskFull, "held back");
       if (point == "gap.before_sync" && held) return fail(ErrorCode::kUnavailable, "held back");
@@ -38,6 +40,7 @@ class Leap {
     };
     old.on_report = [this](std::string_view event, std::string_view) {
       leaps += event == "gap.opened" ? 1 : 0;
+      took_edits = took_edits || event == "gap.edits_taken";
     };
     old.on_status = [](const NodeStatus& status) {
       if (status.state == NodeState::kResyncing || status.state == NodeState::kUnusable)
@@ -148,7 +151,10 @@ class Leap {
   Host& old;
   std::set<const Host*> leapers{&old};
   bool held = true;  // Only readers then fetch pages.
+  bool reads_everything = dice().one_in(2);
+  bool by_edits = dice().one_in(2);
   std::uint64_t leaps = 0;
+  bool took_edits = false;
 
  private:
   static Result<> move(const Host& host, std::uint64_t rows, int moves) {
@@ -169,7 +175,7 @@ class Leap {
     for (;; pass(dice().between(5ms, 100ms))) {
       auto client = old.up() ? Client::connect(old.config, 1s) : fail(ErrorCode::kUnavailable, "down");
       if (!client) continue;
-      const bool all = reads_everything_ || !held || !old.has_gap();
+      const bool all = reads_everything || !held || !old.has_gap();
       const auto rows =
           client->query(all ? "SELECT sum(amount), count(*) FROM stock"
                             : fmt::format("SELECT amount FROM stock WHERE id = {}", dice().below(kStockRows)),
@@ -184,7 +190,6 @@ class Leap {
   }
 
   const Duration list_delay_ = dice().one_in(2) ? 0s : dice().between(0s, 2s);
-  const bool reads_everything_ = dice().one_in(2);
   std::optional<Load> load_;
   Task mover_;
   std::uint64_t reads_ = 0;
@@ -248,13 +253,15 @@ TEST(Leap, APrimaryOrAStandbyThatKeptRunningLeapsToo) {
         must("a switchover",
              script.command("switchover", leap.old, [](Node& node) { return node.switchover("n2"); }));
       script.await_health();
-      leap.start_load();
+      leap.start_moving();
       pass(dice().between(0s, 2s));
+      leap.stop_moving();
       script.isolate(leap.old, 60s);
       const Instant healed = now() + 60s;
       script.await("another node leads", [&] { return &script.await_primary() != &leap.old; });
       leap.move_meanwhile();
       pass(healed - now());
+      leap.start_load();
       script.await("n1 leaps", [&] { return leap.leaps > 0 && leap.old.has_gap(); });
       leap.await_reads();
       leap.check_the_end();
@@ -263,12 +270,35 @@ TEST(Leap, APrimaryOrAStandbyThatKeptRunningLeapsToo) {
   }
 }
 
+TEST(Leap, TheEditsThatItMissedStandForPagesAlsoAfterALossOfPower) {
+  Shape shape = shape_of(3);
+  shape.adjust = [usual = shape.adjust](Config& config) {
+    usual(config);
+    config.edit_memory = 0;
+    config.cache_size = std::max(config.cache_size, 32 * kMiB);
+  };
+  play_script(shape, [](Script& script) {
+    Leap leap(script);
+    leap.by_edits = true;
+    leap.reads_everything = false;
+    leap.start_load();
+    leap.lose_the_primary();
+    leap.write_meanwhile();
+    leap.return_with_a_gap();
+    script.await("n1 takes the edits", [&] { return leap.took_edits; });
+    if (dice().one_in(2)) leap.old.cut_power(dice().between(0s, 1s));
+    leap.check_the_end();
+    end_run();
+  });
+}
+
 TEST(Leap, ItLosesPowerAtAnyStep) {
   play_leap(3, [](Leap& leap) {
     for (int round = 0; round < 3; ++round) {
       constexpr std::array kSteps{
           "gap.before_list", "gap.batch",        "pages.before_versions", "checkpoint.recorded",
-          "gap.before_sync", "gap.before_whole", "leap.before_restart",   "log.restart.before_removal"};
+          "gap.before_sync", "gap.before_whole", "leap.before_restart",   "log.restart.before_removal",
+          "gap.before_edits"};
       const std::string_view step = dice().pick(kSteps);
       Script::power_off(leap.old);
       if (!step.starts_with("gap.") || dice().one_in(2)) leap.write_meanwhile();

@@ -46,6 +46,7 @@ Outcome return_slowly(Script& script) {
   const auto is_rejoining = [&] { return primary.status->rejoins.contains("n3"); };
 
   world().at_fault_point = [&slow, usual = world().at_fault_point](std::string_view point) {
+    if (point == "leap.by_size") return Result<>();  // So little log is replayed.
     if (point == "replay.batch" && Host::current() == &slow) pass(kBatchTime);
     return usual(point);
   };

@@ -25,6 +25,7 @@ void Storage::set_needs(LogNeeds needs) {
 void Storage::keep_for_shard(Lsn needed, Lsn held) {
   needed_by_members_ = needed;
   shard_hold_.move_to(held);
+  leases_.expire(now());
 }
 
 void Storage::make_room(Lsn unneeded_before) {
@@ -57,6 +58,7 @@ Result<> Storage::open_log() {
 void Storage::close_log() {
   discarded_rows.await_listing();
   log_lender_.withdraw();
+  leases_.expire(kNever);
   shard_hold_ = {};
   log_.reset();
 }

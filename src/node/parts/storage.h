@@ -10,6 +10,7 @@
 #include "log/log.h"
 #include "node/common/lender.h"
 #include "node/config/config.h"
+#include "node/parts/log_leases.h"
 #include "node/repository/origin_link.h"
 #include "repair/data_folder.h"
 #include "runtime/sync.h"
@@ -75,6 +76,8 @@ class Storage final : public DataFolder {
   void note_in_second(const History& history, Lsn end);
   [[nodiscard]] Lsn in_second() const { return in_second_; }
   [[nodiscard]] Lender<Log>::Loan borrow_log() { return log_lender_.borrow(); }
+  // For whoever has borrowed the log.
+  [[nodiscard]] LogLeases& leases() { return leases_; }
 
  private:
   void describe_locked(NodeReport& report);
@@ -84,6 +87,7 @@ class Storage final : public DataFolder {
   OriginLink origin_{config_, *control_};
   std::unique_ptr<Log> log_;
   Retention::Hold shard_hold_;
+  LogLeases leases_;
   Lender<Log> log_lender_;
   std::atomic<Lsn> archived_{};
   std::atomic<Lsn> released_{};

@@ -22,6 +22,7 @@ enum class Request : MessageType {
   kRuleOutRivals = 12,    // Gives nothing, once the primary has done that anew.
   kCallBack = 13,         // The asker's name; gives nothing, once the node has got kLargeAnswer from that.
   kLargeAnswer = 14,      // Gives large_packet().
+  kMissedLog = 17,        // See answer_about_missed_log().
   kHelpBackup = 20,       // See repo::BackupRunner::help().
   kConfirmSaved = 21,     // Gives Leader::confirmed_saved().
   kHurryArchive = 22,     // Gives nothing, once all that is saved is archived, or after some seconds.

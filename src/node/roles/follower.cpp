@@ -16,8 +16,7 @@ class Follower {
 
   role::Parted run() {
     Result<> outcome = repairs_.prepare();
-    if (outcome) outcome = leap_if_far_behind(node_, link_, choice_);
-    if (outcome) outcome = stream();
+    if (outcome) outcome = leap_and_stream();
     if (outcome && by_pages_ && !link_.receiver().failure() && !node_.turn.stop.stop_requested())
       outcome = copy_and_stream();
     if (outcome && choice_.caught_up_for_resync() && !node_.turn.stop.stop_requested())
@@ -37,6 +36,8 @@ class Follower {
   }
 
  private:
+  Result<> leap_and_stream() { return stream(TRY(leap_if_far_behind(node_, link_, choice_))); }
+
   // What the copy itself takes is made up by log.
   Result<> copy_and_stream() {
     link_.disconnect();
@@ -53,7 +54,7 @@ class Follower {
     return stream();
   }
 
-  Result<> stream() {
+  Result<> stream(std::shared_ptr<MissedLog> missed = nullptr) {
     TRY(fault_point("follow.before_stream"));
     admission_.begin();
     const RepairFacts at_start = choice_.facts();
@@ -76,7 +77,7 @@ class Follower {
       return outcome;
     }
 
-    const Task filling = start_filling_gap(node_, link_, ended.token());
+    const Task filling = start_filling_gap(node_, link_, std::move(missed), ended.token());
     const auto archiving = offer_to_archive(node_.storage, node_.links, node_.links.repo);
     node_.service.clients->hold_logins({});
     outcome = admission_.await_serving(ended.token());

@@ -12,6 +12,7 @@
 #include "node/watches/disk_trial.h"
 #include "node/watches/packet_trial.h"
 #include "node/watches/processor_trial.h"
+#include "repair/missed_log.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -27,6 +28,14 @@ Result<Bytes> read_log(Storage& storage, Links& links, ByteView payload) {
       std::clamp<std::uint64_t>(range.limit.bytes_since(range.from), kMaxRecordBytes, kLargestLogRead), '\0');
   records.resize(TRY(log->read(range.from, range.limit, records)));
   return records;
+}
+
+Result<Bytes> thin_log(Storage& storage, Links& links, const std::string& reader, ByteView request) {
+  const auto log = storage.borrow_log();
+  if (!log) return fail(ErrorCode::kUnavailable, "the log of {} is closed", links.config.name);
+  return answer_about_missed_log(*log, request, [&](std::optional<Lsn> from) {
+    return storage.leases().renew(log->retention(), reader, from);
+  });
 }
 
 Result<Bytes> answer_about_backup(Links& links, Service& service, const Message& message,
@@ -86,6 +95,8 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
       return large_packet();
     case Request::kReadLog:
       return read_log(storage, links, message.payload);
+    case Request::kMissedLog:
+      return thin_log(storage, links, peer.peer_name(), message.payload);
     case Request::kTakeOver:
       // A request that was held up must not depose whoever leads by now.
       if (!message.payload.empty() && Decoder(message.payload).get<Timeline>() < standing.report().promised)
