@@ -32,6 +32,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 |---|---|
 | [Electing a primary](failover.md) | Who runs an election, and when; no leases |
 | [The gateway](gateway.md) | Why a commit stores the replies that a gateway lacks; what a move costs |
+| [Either one back](either-one-back.md) | Why a restarted node may vouch for its log, if its machine ran on |
 | [Commits in doubt](commits-in-doubt.md) | How `pg_xact_status` outlasts a failover, at no cost to those who do not ask |
 | [Members](members.md) | Which process counts as a member, and what a repair may give up |
 | [Keeping rivals apart](keeping-rivals-apart.md) | How an election stays safe, without a clock, when etcd goes back in time |

@@ -96,6 +96,7 @@ class SegmentedLog final : public Log {
         ring_(options.buffer_bytes),
         written_(end),
         flushed_(end),
+        note_flush_(options.note_flush),
         saved_(control.state().redo),
         keeper_(control, *segments_, flushed_, options),
         once_flushed_(reach_under(control.state().history, found)) {}
@@ -498,6 +499,7 @@ class SegmentedLog final : public Log {
     flushed_at_ = now();
     flush_time_ = flush_time_.load() + (flushed_at_ - began);
     ++flushes_;
+    note_flush_(to);
     flushed_.raise(to);
     notify(&LogObserver::on_flushed, to);
     ring_.release(to);
@@ -546,6 +548,7 @@ class SegmentedLog final : public Log {
   std::atomic<Lsn> unforged_from_ = Lsn::max();
   alignas(64) Watermark written_;
   Watermark flushed_;
+  const std::function<void(Lsn)> note_flush_;
   Watermark saved_;
   DiskReader disk_{*segments_, flushed_};
   LogKeeper keeper_;

@@ -28,6 +28,8 @@ struct LogOptions {
   // Segments grow with the rate of writing, within these bounds.
   std::uint64_t smallest_segment_bytes = 2 * kMiB;
   std::uint64_t largest_segment_bytes = 64 * kMiB;
+  // Hears of each flush before flushed() shows it.
+  std::function<void(Lsn)> note_flush = [](Lsn) {};
 };
 
 // The positions up to which a disk has room for log.

@@ -43,19 +43,19 @@ class RunningNode final : public Node {
   RunningNode(const Config& config, std::unique_ptr<Control> control, std::unique_ptr<pgwire::Server> clients)
       : config_(config),
         storage_(config_, std::move(control)),
-        standing_(config_.name,
-                  [this](NodeReport& report) {
-                    storage_.describe(report);
-                    report.level = kOwnLevel;
-                    report.notices = links_.notice.held();
-                    // Its giver had read a record of that epoch.
-                    if (const std::uint64_t newest = newest_of(report.notices);
-                        newest != NoticeFile::kUnreadable)
-                      report.led_generation = std::max(report.led_generation, epoch_of(newest));
-                    report.reaches_etcd = links_.records.answers();
-                    if (const auto open = service_.replaying.borrow())
-                      report.replayed = open->cache().applied();
-                  }),
+        standing_(
+            config_.name,
+            [this](NodeReport& report) {
+              storage_.describe(report);
+              report.level = kOwnLevel;
+              report.notices = links_.notice.held();
+              // Its giver had read a record of that epoch.
+              if (const std::uint64_t newest = newest_of(report.notices); newest != NoticeFile::kUnreadable)
+                report.led_generation = std::max(report.led_generation, epoch_of(newest));
+              report.reaches_etcd = links_.records.answers();
+              if (const auto open = service_.replaying.borrow()) report.replayed = open->cache().applied();
+            },
+            &storage_.bequest()),
         links_(config_, storage_.control().state().shard_id,
                [this](const ShardRecord& record) { note(record); }),
         service_(storage_, standing_, links_, repairs_, std::move(clients)),

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
@@ -64,7 +65,10 @@ bool hand_to_owner(int descriptor, const Path& folder) {
          (stat(folder.c_str(), &facts) == 0 && fchown(descriptor, facts.st_uid, facts.st_gid) == 0);
 }
 
-Result<void*> map(int descriptor, const Path& path) {
+Result<void*> map(int descriptor, const Path& path, RunFileUse use) {
+  // The lock lasts as long as the mapping.
+  if (use == RunFileUse::kExclusive && flock(descriptor, LOCK_EX | LOCK_NB) != 0)
+    return fail(file_error(errno, "locking", path));
   if (const int number = posix_fallocate(descriptor, 0, sizeof(RunFile)); number != 0)
     return fail(file_error(number, "making room for", path));
   void* const words = mmap(nullptr, sizeof(RunFile), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
@@ -74,7 +78,7 @@ Result<void*> map(int descriptor, const Path& path) {
 
 }  // namespace
 
-Result<std::shared_ptr<RunFile>> open_run_file(const std::string& name) {
+Result<std::shared_ptr<RunFile>> open_run_file(const std::string& name, RunFileUse use) {
   if (stand_in != nullptr) {
     std::shared_ptr<RunFile>& file = stand_in->run_files()[name];
     if (!file) file = std::make_shared<RunFile>();
@@ -87,7 +91,7 @@ Result<std::shared_ptr<RunFile>> open_run_file(const std::string& name) {
   if (!made && errno == EEXIST) descriptor = open(path.c_str(), kFlags);
   if (descriptor < 0) return fail(file_error(errno, "opening", path));
   const Result<void*> words = !made || hand_to_owner(descriptor, path.parent_path())
-                                  ? map(descriptor, path)
+                                  ? map(descriptor, path, use)
                                   : fail(file_error(errno, "handing over", path));
   close(descriptor);
   return std::shared_ptr<RunFile>(static_cast<RunFile*>(TRY(words)),

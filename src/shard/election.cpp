@@ -29,9 +29,19 @@ bool reaches(const History& history, Lsn end, const LogTip& tip) {
   return tip.end == Lsn() || (end >= tip.end && history.timeline_until(tip.end) == tip.timeline);
 }
 
+// Whether the recorded process has died, and left all that it acknowledged to this one.
+bool holds_bequest(const ShardRecord& record, const NodeReport& report) {
+  const auto& [from, flushed] = report.bequest;
+  return from != Incarnation::kNone && from == record.seat(report.name).incarnation &&
+         flushed.timeline == record.timeline && report.owed <= report.end &&
+         reaches(report.history, report.end, flushed);
+}
+
 // Fencing any other incarnation does not stop the one that the primary counts, unless it has replaced that.
 bool vouches_alone(const ShardRecord& record, const NodeReport* report) {
-  if (report == nullptr || !report->trusted) return false;
+  if (report == nullptr) return false;
+  if (holds_bequest(record, *report)) return true;
+  if (!report->trusted) return false;
   const Incarnation recorded = record.seat(report->name).incarnation;
   // `recover-etcd` and `rollback` name a primary before it has led.
   if (recorded == Incarnation::kNone && report->name == record.primary) return true;

@@ -20,6 +20,14 @@ using LogNeeds = std::map<std::string, Lsn>;
 using Notices = std::set<std::uint64_t>;  // See notice.h.
 
 // A node's answer to a probe or a fence.
+// An earlier process of the node on the same machine. That was trusted, is dead, and acknowledged nothing
+// past `flushed`.
+struct Bequest {
+  Incarnation from{};
+  LogTip flushed;
+  bool operator==(const Bequest&) const = default;
+};
+
 struct NodeReport {
   std::string name;
   Incarnation incarnation{};
@@ -60,6 +68,7 @@ struct NodeReport {
   std::uint64_t members_mark = 0;       // The epoch of a change of members that its machine recalls.
   Notices notices;                      // Those of the newest epoch that it has stored.
   Inheritance inheritance;
+  Bequest bequest;
   FeatureLevel level{};  // The highest that its program supports.
 
   [[nodiscard]] std::uint64_t newest_generation() const {

@@ -170,6 +170,7 @@ NodeReport Standing::report() {
   report.preparing = preparing_ && in_turn;
   report.withdrawn = withdrawn_;
   report.inheritance = allegiance_.inheritance();
+  if (bequest_ != nullptr) report.bequest = bequest_->inherited();
   describe_log_(report);
   if (view_.state == NodeState::kResyncing && report.hears_primary) report.copying = true;  // Even if sound.
   if (closed_) report.sound = false;  // Nobody should wait for it to lead.
@@ -191,6 +192,7 @@ void Standing::set_following(const Watermark& flushed, Lsn primary_log_end, Inhe
   const std::scoped_lock lock(mutex_);
   set_activity_locked(Activity::kFollowing);
   flushed_ = &flushed;
+  if (bequest_ != nullptr) bequest_->begin(incarnation_, offered.timeline, primary_log_end, flushed.get());
   allegiance_.connected(primary_log_end, std::move(offered));
 }
 
@@ -263,13 +265,15 @@ void Standing::give_up_claim() {
   changed_.notify_all();
 }
 
-void Standing::became_primary() {
+void Standing::became_primary(Timeline timeline, Lsn flushed) {
   const std::scoped_lock lock(mutex_);
+  if (bequest_ != nullptr) bequest_->begin(incarnation_, timeline, {}, flushed);
   allegiance_.became_primary();
 }
 
 void Standing::giving_up_log() {
   const std::scoped_lock lock(mutex_);
+  if (bequest_ != nullptr) bequest_->withdraw();
   allegiance_.giving_up_log();
 }
 

@@ -11,6 +11,7 @@
 #include <optional>
 #include <stop_token>
 
+#include "node/parts/bequest_file.h"
 #include "node/parts/status.h"
 #include "replication/primary_clock.h"
 #include "runtime/promise.h"
@@ -73,8 +74,8 @@ class Standing {
   };
 
   // `describe_log` fills in a report's facts about the disk. It runs under the lock.
-  Standing(std::string name, std::function<void(NodeReport&)> describe_log)
-      : name_(std::move(name)), describe_log_(std::move(describe_log)) {}
+  Standing(std::string name, std::function<void(NodeReport&)> describe_log, BequestFile* bequest = nullptr)
+      : name_(std::move(name)), describe_log_(std::move(describe_log)), bequest_(bequest) {}
 
   [[nodiscard]] Seat self() const { return {name_, incarnation_}; }
 
@@ -125,7 +126,7 @@ class Standing {
   // The present step of a campaign should end by then.
   void expect_progress_by(Instant due) { progress_due_ = due; }
   [[nodiscard]] bool campaign_overdue() const;
-  void became_primary();
+  void became_primary(Timeline timeline, Lsn flushed);
   void set_starved(bool starved) { starved_ = starved; }
   // For how long a primary has had log that it could not save.
   void set_saving_stalled(Duration length) { saving_stalled_ = length; }
@@ -162,6 +163,7 @@ class Standing {
   const std::string name_;
   const Incarnation incarnation_{random_id() | 1};
   const std::function<void(NodeReport&)> describe_log_;
+  BequestFile* const bequest_;  // Used under mutex_.
 
   mutable Mutex clock_mutex_;  // So that the stream never waits for a promise.
   PrimaryClock primary_clock_ GUARDED_BY(clock_mutex_);

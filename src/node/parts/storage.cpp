@@ -48,7 +48,9 @@ void Storage::store_members_need() {
 
 Result<> Storage::open_log() {
   if (log_) return {};
-  log_ = TRY(Log::open(*control_, log_options(config_)));
+  LogOptions options = log_options(config_);
+  options.note_flush = std::bind_front(&BequestFile::note_flush, &bequest_);
+  log_ = TRY(Log::open(*control_, options));
   shard_hold_ = log_->retention().hold_all("the other members");
   needed_by_members_ = std::min(needed_by_members(), log_->end());  // It may have been stored before a cut.
   log_lender_.offer(*log_);

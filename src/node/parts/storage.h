@@ -10,6 +10,7 @@
 #include "log/log.h"
 #include "node/common/lender.h"
 #include "node/config/config.h"
+#include "node/parts/bequest_file.h"
 #include "node/parts/log_leases.h"
 #include "node/repository/origin_link.h"
 #include "repair/data_folder.h"
@@ -29,6 +30,8 @@ class Storage final : public DataFolder {
   [[nodiscard]] Control& control() const override { return *control_; }
   // From any thread.
   [[nodiscard]] OriginLink& origin() { return origin_; }
+
+  [[nodiscard]] BequestFile& bequest() { return bequest_; }
 
   [[nodiscard]] Result<> open_log() override;
   void close_log() override;
@@ -85,6 +88,7 @@ class Storage final : public DataFolder {
   const Config& config_;
   const std::unique_ptr<Control> control_;
   OriginLink origin_{config_, *control_};
+  BequestFile bequest_{config_};
   std::unique_ptr<Log> log_;
   Retention::Hold shard_hold_;
   LogLeases leases_;

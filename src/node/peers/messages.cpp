@@ -31,6 +31,12 @@ constexpr auto kFields<Inheritance> = std::tuple{
 };
 
 template <>
+constexpr auto kFields<LogTip> = std::tuple{Field{1, &LogTip::timeline}, Field{2, &LogTip::end}};
+
+template <>
+constexpr auto kFields<Bequest> = std::tuple{Field{1, &Bequest::from}, Field{2, &Bequest::flushed}};
+
+template <>
 constexpr auto kFields<NodeReport> = std::tuple{
     Field{1, &NodeReport::name},
     Field{2, &NodeReport::incarnation},
@@ -66,6 +72,7 @@ constexpr auto kFields<NodeReport> = std::tuple{
     Field{33, &NodeReport::notices},
     Field{34, &NodeReport::inheritance},
     Field{35, &NodeReport::level},
+    Field{36, &NodeReport::bequest},
     Field{40, &NodeReport::has_gap},
 };
 

@@ -96,7 +96,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
 
   const ShardRecord recorded = TRY(record_timeline(started));
   TRY(check_unrivalled());
-  standing_.became_primary();
+  standing_.became_primary(turn_.timeline, log.flushed().get());
   storage_.enter_timeline();
   storage_.heard_saved({});  // It has that log by now, or the loss was accepted.
   inherited_needs_ = inherit_needs();
