@@ -14,7 +14,11 @@ from pathlib import Path
 
 import psycopg
 import pytest
+from gateways import KeylessPayers
 from harness import ROOT, STEADY, eventually, free_ports, require_tool, sql
+from psycopg.conninfo import conninfo_to_dict
+
+POOL_EXAMPLE = (ROOT / "docs/examples/pgbouncer.ini").read_text()
 
 
 def start_haproxy(folder, spawn, machines):
@@ -59,29 +63,53 @@ def test_haproxy_keeps_its_sessions_through_a_short_pause(folder, spawn, machine
         assert session.execute("SELECT 1").fetchone() == (1,)
 
 
-def test_pgbouncer_follows_the_primary_without_its_long_wait(folder, spawn, machines):
-    machines.sql("CREATE USER app PASSWORD 'pw'")
-    port = start_haproxy(folder, spawn, machines)
+@contextlib.contextmanager
+def running_pgbouncer(spawn, config, server_port, authority=None):
+    """Gives the conninfo of the role `app` by way of it."""
+    port = free_ports()
     with tempfile.TemporaryDirectory() as name:
         # PgBouncer will not run as root, and another user cannot enter the test's folder.
         shared = Path(name)
         shared.chmod(0o755)
-        config = (ROOT / "docs/examples/pgbouncer.ini").read_text().replace("/etc/pgbouncer", name)
-        config = config.replace("port=5000", f"port={port}").replace("= 6432", f"= {port + 2}")
-        (shared / "pgbouncer.ini").write_text(config)
+        config = config.replace("/etc/pgbouncer", name).replace("= 6432", f"= {port}")
+        (shared / "pgbouncer.ini").write_text(config.replace("port=5000", f"port={server_port}"))
         (shared / "userlist.txt").write_text('"app" "pw"\n')
-        shutil.copy(machines.kit / "secrets/ca.crt", shared)
+        if authority:
+            shutil.copy(authority, shared)
         for file in shared.iterdir():
             file.chmod(0o644)
         as_user = ("-u", "nobody") if os.geteuid() == 0 else ()
         spawn("pgbouncer", require_tool("pgbouncer"), *as_user, shared / "pgbouncer.ini")
-        pooled = f"host=127.0.0.1 port={port + 2} user=app password=pw dbname=tideline"
+        pooled = f"host=127.0.0.1 port={port} user=app password=pw dbname=tideline"
         eventually("the pool finds the primary", lambda: always_reaches(pooled, standby=False))
+        yield pooled
+
+
+def test_pgbouncer_follows_the_primary_without_its_long_wait(folder, spawn, machines):
+    machines.sql("CREATE USER app PASSWORD 'pw'")
+    port = start_haproxy(folder, spawn, machines)
+    with running_pgbouncer(spawn, POOL_EXAMPLE, port, machines.kit / "secrets/ca.crt") as pooled:
         for primary in ("n2", "n3"):
             machines.run("switchover", "--to", primary)
             eventually("and the next", lambda: always_reaches(pooled, standby=False))
             machines.run("status", "--wait", "90s")
-    assert re.search(r"(?m)^server_login_retry = 0$", config)
+    assert re.search(r"(?m)^server_login_retry = 0$", POOL_EXAMPLE)
+
+
+def test_pgbouncer_needs_no_such_setting_before_the_gateway(spawn, new_shard):
+    shard = new_shard().up("--gateway")
+    shard.sql("CREATE USER app PASSWORD 'pw' SUPERUSER")
+    port = conninfo_to_dict(shard.status()["gateway_conninfo"])["port"]
+    defaults = re.sub(r"(?m)^(server_login_retry|server_tls_|pool_mode).*", "", POOL_EXAMPLE)
+    with running_pgbouncer(spawn, defaults, port) as pooled:
+        with KeylessPayers(pooled) as payers:
+            for _ in range(2):
+                shard.run("switchover")
+                payers.await_more()
+                shard.run("status", "--wait", "90s")
+            shard.kill(shard.primary())
+            payers.await_more()
+        payers.check()
 
 
 def test_a_plain_probe_gets_the_health_checks_and_nothing_else(machines):
