@@ -105,6 +105,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Nested statements](nested-statements.md) | A frame for each statement, and listeners to changed rows |
 | [Functions](functions.md) | PL/pgSQL's parser, rows as values, and functions in indexes |
 | [Triggers](triggers.md) | One path for all writes, and one queue with the foreign keys |
+| [Shutting a removed node out](removed-nodes.md) | Why certificates are revoked, and what that does to a node that returns |
 | [Row security and the audit trail](rights-and-audit.md) | Where a policy is tested, and where the trail is kept |
 | [Partitions](partitions.md) | One plan for all leaves that are alike, and a lock only on the table that is named |
 | [Temporary tables](temporary-tables.md) | An ordinary, logged schema for each session |

@@ -87,7 +87,7 @@ Its disk and its memory are then those of a standby that was only cut off. These
 | Option | Why not |
 |---|---|
 | Refuse to remove or replace a silent node | No dead node could ever be replaced |
-| Revoke its certificate | The list of revoked ones is in etcd, and goes back with it |
+| Revoke its certificate | The list of revoked ones goes back with the machines that hold it. [It was built later](removed-nodes.md), for security |
 | Wait for the repository if no member's process is the recorded one | Every power cut would then wait for the repository. A node that was cut off, and never restarted, would still pass |
 | Wait for it whenever a member of etcd has restarted | That is the attempt which left the shard without a failover when one machine was lost while the repository hung |
 | Let a standby vote without the repository only if it heard the primary in the last few seconds | The rule about rivals would then rest on clocks, which stand still in a paused machine |

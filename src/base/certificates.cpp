@@ -14,6 +14,7 @@ namespace {
 
 using Key = openssl::Owned<EVP_PKEY, EVP_PKEY_free>;
 using Certificate = openssl::Owned<X509, X509_free>;
+using RevocationList = openssl::Owned<X509_CRL, X509_CRL_free>;
 using Memory = openssl::Owned<BIO, BIO_free>;
 
 constexpr int kValidDays = 3653;
@@ -157,6 +158,52 @@ Result<Identity> reissue_with_new_key(const Identity& authority, const std::stri
   }
   TRY(draft.extend(issuer.get(), NID_authority_key_identifier, "keyid"));
   return draft.sign(issuer.get(), issuer_key.get());
+}
+
+Result<std::uint64_t> serial_of(const std::string& certificate) {
+  const Certificate parsed = next_certificate(memory_of(certificate));
+  std::uint64_t serial = 0;
+  TRY(require(parsed && ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(parsed.get())) == 1,
+              "read a certificate's serial number"));
+  return serial;
+}
+
+Result<std::string> make_revocation_list(const Serials& revoked) {
+  const Draft signer;
+  TRY(signer.describe("Tideline"));
+  ASN1_TIME* since = X509_getm_notBefore(signer.certificate.get());
+  const RevocationList list(X509_CRL_new());
+  X509_CRL_set_version(list.get(), X509_CRL_VERSION_2);
+  X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(signer.certificate.get()));
+  X509_CRL_set1_lastUpdate(list.get(), since);
+  X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(signer.certificate.get()));
+  const openssl::Owned<ASN1_INTEGER, ASN1_INTEGER_free> number(ASN1_INTEGER_new());
+  for (const std::uint64_t serial : revoked) {
+    X509_REVOKED* entry = X509_REVOKED_new();
+    ASN1_INTEGER_set_uint64(number.get(), serial);
+    X509_REVOKED_set_serialNumber(entry, number.get());
+    X509_REVOKED_set_revocationDate(entry, since);
+    X509_CRL_add0_revoked(list.get(), entry);
+  }
+  const Memory encoded(BIO_new(BIO_s_mem()));
+  TRY(require(X509_CRL_sign(list.get(), signer.key.get(), EVP_sha256()) > 0 &&
+                  i2d_X509_CRL_bio(encoded.get(), list.get()) == 1,
+              "write a list of revoked certificates"));
+  return text_of(encoded);
+}
+
+Result<Serials> serials_revoked_in(const std::string& list) {
+  const RevocationList parsed(d2i_X509_CRL_bio(memory_of(list).get(), nullptr));
+  TRY(require(parsed != nullptr, "read a list of revoked certificates"));
+  Serials revoked;
+  const STACK_OF(X509_REVOKED)* entries = X509_CRL_get_REVOKED(parsed.get());
+  for (int at = 0; at < sk_X509_REVOKED_num(entries); ++at) {
+    std::uint64_t serial = 0;
+    const ASN1_INTEGER* number = X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, at));
+    TRY(require(ASN1_INTEGER_get_uint64(&serial, number) == 1, "read a revoked serial number"));
+    revoked.insert(serial);
+  }
+  return revoked;
 }
 
 Result<std::string> renew_certificate(const Identity& authority, const std::string& certificate) {

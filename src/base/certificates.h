@@ -2,6 +2,8 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -38,6 +40,13 @@ enum class CertificateUse : bool { kServerAndClient, kServerOnly };
 
 // Whether a server that trusts its issuer would accept `chain` from a client that has `key`. Both are in PEM.
 [[nodiscard]] Result<> check_client_certificate(const std::string& chain, const std::string& key);
+
+// Serial numbers. Those of these certificates fit in 64 bits, and none is zero.
+using Serials = std::set<std::uint64_t>;
+[[nodiscard]] Result<std::uint64_t> serial_of(const std::string& certificate);
+// In DER, for etcd. That checks no signature, and a node has no authority's key, so any key signs it.
+[[nodiscard]] Result<std::string> make_revocation_list(const Serials& revoked);
+[[nodiscard]] Result<Serials> serials_revoked_in(const std::string& list);
 
 // When each certificate in a PEM text stops being valid.
 [[nodiscard]] std::vector<std::chrono::sys_seconds> certificate_ends(const std::string& text);

@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/key_change.h"
+#include "cli/revocation.h"
 
 namespace tideline::cli {
 namespace {
@@ -88,6 +89,14 @@ Result<> renew(const Renewal& renewal) {
   return {};
 }
 
+Result<> revoke(const ShardChoice& shard) {
+  TRY(kit_with_authority(shard));
+  const Names revoked = TRY(revoke_former_nodes(shard, TRY(ShardLink::open(shard))));
+  if (revoked.empty()) fmt::print("Each certificate is revoked already, or its machine still has a place.\n");
+  if (!revoked.empty()) fmt::print("Revoked the certificates of {}.\n", fmt::join(revoked, ", "));
+  return {};
+}
+
 }  // namespace
 
 void add_certificate_commands(Command program) {
@@ -109,6 +118,11 @@ void add_certificate_commands(Command program) {
       .option("--config FILE", renewal.shard.config, "That folder's shard.toml")
       .flag("--new-keys", renewal.new_keys, "Replace the authority and every key too. It takes three rounds")
       .run([&renewal] { return renew(renewal); });
+  certificates
+      .add("revoke", "Shut out every node that has left the shard, as `node remove` does by itself",
+           {"tideline certificates revoke --config ledger-01/shard.toml"})
+      .option("--config FILE", renewal.shard.config, "The shard.toml that `init` left with you")
+      .run([&renewal] { return revoke(renewal.shard); });
 }
 
 }  // namespace tideline::cli

@@ -1,5 +1,6 @@
 #include "cli/key_change.h"
 
+#include "cli/revocation.h"
 #include "node/watches/self_check.h"
 #include "runtime/task.h"
 
@@ -78,6 +79,7 @@ Result<> KeyChange::require_installed(Round due) const {
 }
 
 Result<> KeyChange::replace_keys(const Identity& authority) const {
+  for (const std::string& node : TRY(kit_.node_names())) TRY(note_certificate(kit_, node));
   const std::vector<Path> folders = TRY(kit_.secrets_folders());
   for (const Path& folder : folders) {
     const std::string old = TRY(read_file(folder / "tls.crt"));

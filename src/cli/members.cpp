@@ -3,6 +3,7 @@
 #include "cli/failover.h"
 #include "cli/output.h"
 #include "cli/own_etcd.h"
+#include "cli/revocation.h"
 #include "cli/shard_kit.h"
 #include "cli/shard_link.h"
 #include "node/admin/routes.h"
@@ -32,6 +33,7 @@ class Membership {
       return fail(ErrorCode::kExists, "{} is already a member; choose another name", place.name);
     }
     const std::string name = TRY(admit(place));
+    shut_out_former_nodes();
     return link_.local() ? await(name) : Result<>();
   }
 
@@ -99,6 +101,7 @@ class Membership {
       return retire();
     }
     if (!takes_its_place) TRY(goes_first ? mention_its_etcd() : retire());
+    if (goes_first) shut_out_former_nodes();
     return link_.local() ? await(name) : Result<>();
   }
 
@@ -145,15 +148,29 @@ class Membership {
 
   Result<> retire() {
     TRY(release(flags_.old_name));
+    shut_out_former_nodes();
     return mention_its_etcd();
+  }
+
+  // The change of members stands, even if this fails.
+  void shut_out_former_nodes() const {
+    if (link_.local()) return;
+    const Result<Names> revoked = revoke_former_nodes(flags_.shard, link_);
+    if (revoked && !revoked->empty())
+      fmt::print("Revoked the certificates of {}.\n", fmt::join(*revoked, ", "));
+    if (!revoked && !flags_.old_name.empty()) {
+      note(fmt::format("The secrets of {} still open the shard, until `tideline certificates revoke`: {}",
+                       flags_.old_name, revoked.error().message));
+    }
   }
 
   [[nodiscard]] Result<> mention_its_etcd() const {
     const auto peers = TRY(flags_.shard.load()).etcd_peers;  // A successor may have taken its place there.
     if (peers.contains(flags_.old_name)) {
       fmt::print("Leave tideline-etcd running there if you can: it is {}.\n",
-                 peers.size() < kEtcdMembers ? "what keeps the shard's record"
-                                             : "a member of etcd until `node add` gives its place away");
+                 peers.size() < kEtcdMembers
+                     ? "what keeps the shard's record"
+                     : "a member of etcd until `node add` gives its place away, and revokes its certificate");
     }
     return {};
   }
@@ -161,19 +178,11 @@ class Membership {
   Result<> set_barred(const std::string& name, bool barred) {
     const Survey survey = link_.survey();
     TRY(survey.require_member(name));
-    const Member asked = TRY(best_to_ask(survey));
+    const Member asked = TRY(survey.best_to_ask());
     TRY(link_.call(asked, "member.bar",
                    {{"name", name}, {"barred", barred}, {"accept_one_copy", flags_.accept_one_copy}}));
     fmt::print("{} {}.\n", name, barred ? "will neither lead nor save writes" : "may lead and save writes");
     return {};
-  }
-
-  static Result<Member> best_to_ask(const Survey& survey) {
-    if (const NodeView* primary = survey.primary()) return primary->member;
-    TRY(survey.require_no_old_release());
-    const auto answering = std::ranges::find_if(survey.nodes, &NodeView::answers);
-    if (answering != survey.nodes.end()) return answering->member;
-    return fail(ErrorCode::kUnavailable, "no node answers; start the shard first");
   }
 
   // Checks all that can be checked before anything changes.
@@ -321,7 +330,7 @@ class Membership {
 
   Result<> release(const std::string& name) {
     const Survey survey = link_.survey();
-    const Member asked = TRY(best_to_ask(survey));
+    const Member asked = TRY(survey.best_to_ask());
     TRY(link_.call_with_progress(asked, "member.remove",
                                  {{"name", name}, {"accept_one_copy", flags_.accept_one_copy}}));
     TRY(remember_members(flags_.shard, link_));

@@ -55,6 +55,12 @@ void SettingsFile::set_path(std::string_view key, const Path& path) {
   put(key, fmt::format("{} = {}\n", key, toml_quoted(path.string())));
 }
 
+std::string SettingsFile::text_of(std::string_view key) const try {
+  return toml::parse(text_)[key].value_or(std::string());
+} catch (const toml::parse_error&) {
+  return {};
+}
+
 void SettingsFile::put(std::string_view key, const std::string& line) {
   const auto [first, last] = lines_of(key, text_);
   std::istringstream old(std::exchange(text_, {}));

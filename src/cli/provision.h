@@ -21,6 +21,7 @@ class SettingsFile {
   // Checks each KEY=VALUE, and replaces the line of that key or adds one. Paths become absolute.
   [[nodiscard]] Result<> set(const Settings& settings);
   // For a path that counts from this file's folder.
+  [[nodiscard]] std::string text_of(std::string_view key) const;  // Empty unless it has such a string.
   void set_path(std::string_view key, const Path& path);
   [[nodiscard]] Result<> write(const Path& file) const { return replace_file(file, text_); }
 

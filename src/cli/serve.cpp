@@ -11,6 +11,7 @@
 #include "cli/process.h"
 #include "node/admin/audit_outbox.h"
 #include "node/admin/operators.h"
+#include "node/admin/revocations.h"
 #include "node/admin/routes.h"
 #include "node/config/etcd_files.h"
 #include "runtime/background_log.h"
@@ -105,6 +106,7 @@ Result<> serve(const ShardChoice& choice) {
   if (config.uses_tls()) config.loaded_tls = TRY(TlsContext::load(config.tls));
   config.loaded_etcd_tls = std::make_shared<EtcdTls>(config.etcd_tls);
   TRY(keep_owners_unless_hung(config));
+  TRY(admin::recall_revocations(config));
   // A restart takes new files as a reload does. With bad ones it can still serve, and etcd keeps the old.
   if (const auto accepted = accept_etcd_tls(config); !accepted)
     report_error("node.bad_certificate", "{}", accepted.error().message);
@@ -119,9 +121,14 @@ Result<> serve(const ShardChoice& choice) {
               TIDELINE_VERSION, getpid());
   const auto node = TRY(Node::start(config));
   // The token is read anew, since a reload may have replaced it.
-  admin::AuditOutbox outbox(*node, config.data_dir, [&config] {
+  const auto credentials = [&config] {
     return admin::Credentials{Secret::read(config.admin_token.file).value_or(config.admin_token).value,
                               config.loaded_tls};
+  };
+  admin::AuditOutbox outbox(*node, config.data_dir, credentials);
+  const Task revocations = admin::watch_revocations(*node, config, credentials, [](const Error& why) {
+    report_error("node.revoked", "{}", why.message);
+    kill(getpid(), SIGINT);
   });
   admin::ServerOptions options{.listen = config.admin_listen,
                                .tls = config.loaded_tls,
@@ -155,6 +162,9 @@ Result<> serve_etcd(const Config& config, bool joining) {
   const EtcdTls::Texts texts = TRY(EtcdTls::read(config.etcd_tls));
   TRY(replace_file(etcd_authority_copy(config), texts.authority));
   TRY(give_etcd_its_identity(config, texts));
+  TRY(admin::give_etcd_a_revocation_list(config));
+  for (const std::string option : {"--client-crl-file=", "--peer-crl-file="})
+    command.push_back(option + revocation_list(config).string());
   const std::vector<char*> arguments = argv_of(command);
   execvp(arguments[0], arguments.data());
   return fail(ErrorCode::kNotFound, "{}; install it with: apt-get install etcd-server",

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/gateway_file.h"
 #include "cli/own_etcd.h"
+#include "cli/revocation.h"
 
 namespace tideline::cli {
 namespace {
@@ -149,6 +150,7 @@ Result<Member> ShardKit::write_node(const NodePlace& node, const Settings& setti
   const bool inherits = !predecessor.empty() && path_exists(inherited / kNodeFile);
   const std::string own_settings =
       inherits ? TRY(read_file(inherited / kNodeFile)) : fmt::format("include = \"{}\"\n", kShardFile);
+  TRY(note_certificate(*this, node.name));
   TRY(make_directories(folder / kSecretsFolder));
   for (const std::string& name : inherits ? TRY(list_directory(inherited / kSecretsFolder)) : Names{})
     TRY(replace_file(folder / secret_path(name), TRY(read_file(inherited / secret_path(name)))));
@@ -212,6 +214,7 @@ Result<Names> ShardKit::renew_certificates() const {
     files[own] = *renewed;
     files[folder / "ca.crt"] = renewed_authority;
   }
+  for (const std::string& node : TRY(node_names())) TRY(note_certificate(*this, node));
   for (const auto& [path, text] : files) TRY(replace_file(path, text));
   return node_names();
 }
@@ -220,6 +223,12 @@ Result<Names> ShardKit::node_names() const {
   Names nodes = TRY(list_directory(node_folder("")));
   std::erase_if(nodes, [&](const std::string& name) { return !path_exists(node_folder(name) / kNodeFile); });
   return nodes;
+}
+
+// Not from its settings as a whole, whose files may since have gone.
+Result<Address> ShardKit::address_of(const std::string& node) const {
+  return Address::parse(
+      SettingsFile(TRY(read_file(node_folder(node) / kNodeFile))).text_of("client_address"));
 }
 
 Result<std::vector<Path>> ShardKit::secrets_folders() const {

@@ -2,6 +2,7 @@
 //
 //   shard.toml, secrets/   settings and credentials for commands, with the authority's key
 //   nodes/n1/              what goes into /etc/tideline on n1: node.toml, shard.toml and secrets/
+//   former-certificates    the serial numbers of nodes' certificates that were overwritten
 //   gateways/app1/         what goes into /etc/tideline/gateway on app1: gateway.toml and secrets/
 #pragma once
 
@@ -54,10 +55,10 @@ class ShardKit {
 
   [[nodiscard]] Path shard_file() const;
   [[nodiscard]] Path node_folder(const std::string& name) const { return dir_ / "nodes" / name; }
+  [[nodiscard]] Result<Names> node_names() const;  // Of removed ones too.
+  [[nodiscard]] Result<Address> address_of(const std::string& node) const;
 
  private:
-  [[nodiscard]] Result<Names> node_names() const;
-
   Path dir_;
 };
 

@@ -144,6 +144,14 @@ Result<const NodeView*> Survey::require_answering(std::string_view name) const {
   return fail(ErrorCode::kUnavailable, "{}; start it first", node->describe());
 }
 
+Result<Member> Survey::best_to_ask() const {
+  if (const NodeView* leader = primary()) return leader->member;
+  TRY(require_no_old_release());
+  const auto answering = std::ranges::find_if(nodes, &NodeView::answers);
+  if (answering != nodes.end()) return answering->member;
+  return fail(ErrorCode::kUnavailable, "no node answers; start the shard first");
+}
+
 Result<> Survey::require_no_old_release() const {
   const auto old = std::ranges::find_if(nodes, &NodeView::too_old);
   if (old == nodes.end()) return {};

@@ -58,6 +58,8 @@ struct Survey {
   [[nodiscard]] Result<const NodeView*> require_member(std::string_view name) const;
   [[nodiscard]] Result<const NodeView*> require_answering(std::string_view name) const;
   // To the other nodes, one of a release that is too old looks dead, though it may well be saving writes.
+  // For a change of the record, which needs no primary.
+  [[nodiscard]] Result<Member> best_to_ask() const;
   [[nodiscard]] Result<> require_no_old_release() const;
 };
 

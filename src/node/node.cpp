@@ -195,6 +195,15 @@ class RunningNode final : public Node {
       return {};
     });
   }
+  Result<> revoke_certificates(const Serials& serials) override {
+    return change_record([&](ShardRecord& record) -> Result<> {
+      if (record.level < FeatureLevel::kRelease7)
+        return fail(ErrorCode::kUnsupported, "the upgrade of the shard is not complete");
+      if (serials.contains(0)) return fail(ErrorCode::kInvalid, "zero is no serial number");
+      record.revoked.insert(serials.begin(), serials.end());
+      return {};
+    });
+  }
   Result<> set_barred(const std::string& name, bool bar, bool accept_one_copy) override {
     const std::scoped_lock lock(members_mutex_);
     if (bar && !accept_one_copy) TRY(check_copies_without(standing_, links_, name, standing_.stopping()));

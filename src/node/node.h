@@ -70,6 +70,7 @@ class Node {
   // On any node. Adding a member, or removing one of the sync set, needs the primary. For `accept_one_copy`,
   // see shard/whole_copies.h.
   [[nodiscard]] virtual Result<> set_paused(bool paused) = 0;
+  [[nodiscard]] virtual Result<> revoke_certificates(const Serials& serials) = 0;
   [[nodiscard]] virtual Result<> set_barred(const std::string& name, bool bar, bool accept_one_copy) = 0;
   // `replaced` is empty, or a standby that is to go. If that is silent, it must stay off.
   [[nodiscard]] virtual Result<> add_member(const Member& member, bool barred,

@@ -68,8 +68,12 @@ Result<> Handshake::as_client(PeerConnection& connection, const PeerIdentity& se
 
 Result<> Handshake::as_server(PeerConnection& connection, const PeerIdentity& self,
                               const std::function<Result<>(Purpose)>& admit, Instant deadline) {
-  if (self.tls) TRY(connection.stream_->start_tls_server(*self.tls, deadline));
+  const Credit credit =
+      self.tls ? TRY(connection.stream_->accept_member_tls(*self.tls, deadline)) : Credit::kGood;
   const Message hello = TRY(connection.receive(deadline));
+  if (credit != Credit::kGood)
+    return fail(ErrorCode::kDenied,
+                "the caller's certificate is revoked, or is not from the shard's authority");
   Decoder in(hello.payload);
   const auto purpose = in.get<Purpose>();
   const ByteView shard_id = in.get_sized();

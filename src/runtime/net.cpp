@@ -129,6 +129,11 @@ class TcpStream final : public Stream {
     tls_ = TRY(net::TlsChannel::start(socket_, tls, nullptr, deadline));
     return {};
   }
+  Result<Credit> accept_member_tls(const TlsContext& tls, Instant deadline) override {
+    Credit credit{};
+    tls_ = TRY(net::TlsChannel::accept_member(socket_, tls, deadline, credit));
+    return credit;
+  }
   Result<> accept_direct_tls(const TlsContext& tls, ByteView received, Instant deadline) override {
     tls_ = TRY(net::TlsChannel::start(socket_, tls, nullptr, deadline, received));
     return {};

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/certificates.h"
 #include "base/result.h"
 #include "runtime/clock.h"
 #include "runtime/file.h"
@@ -43,7 +44,15 @@ class TlsContext {
 
   // From any thread, for streams that start later. After a failure nothing has changed.
   [[nodiscard]] virtual Result<> reload(const TlsFiles& files) = 0;
+  // Likewise. No server that shows one of these is trusted; for clients, see Stream::accept_member_tls().
+  virtual void set_revoked(const Serials& revoked) = 0;
+  // Zero if it has no certificate, or none that can be revoked.
+  [[nodiscard]] virtual std::uint64_t own_serial() const = 0;
 };
+
+// A removed node knows the shard's secrets, and could leave its certificate out. So once any is revoked, a
+// client is good only with another from the authority.
+enum class Credit : std::uint8_t { kGood, kUncertified, kRevoked };
 
 // A certificate whose common name starts so is a gateway's. It passes for no node's.
 inline constexpr std::string_view kGatewayNamePrefix = "gateway:";
@@ -68,6 +77,11 @@ class Stream {
   [[nodiscard]] virtual Result<> start_tls_client(const TlsContext& tls, const std::string& host,
                                                   Instant deadline) = 0;
   [[nodiscard]] virtual Result<> start_tls_server(const TlsContext& tls, Instant deadline) = 0;
+  // The same, on a port that the shard's secrets open.
+  [[nodiscard]] virtual Result<Credit> accept_member_tls(const TlsContext& tls, Instant deadline) {
+    TRY(start_tls_server(tls, deadline));
+    return Credit::kGood;
+  }
   // For a PostgreSQL client that opened with a handshake, of which `received` was already read.
   [[nodiscard]] virtual Result<> accept_direct_tls(const TlsContext& /*tls*/, ByteView /*received*/,
                                                    Instant /*deadline*/) {

@@ -38,6 +38,8 @@ class TlsChannel {
   static Result<std::unique_ptr<TlsChannel>> start(const Socket& socket, const TlsContext& tls,
                                                    const std::string* server_host, Instant deadline,
                                                    ByteView received = {});
+  static Result<std::unique_ptr<TlsChannel>> accept_member(const Socket& socket, const TlsContext& tls,
+                                                           Instant deadline, Credit& credit);
   static Result<std::unique_ptr<TlsChannel>> accept_gateway(const Socket& socket, const TlsContext& tls,
                                                             GatewayProof proof, Instant deadline,
                                                             GatewayIdentity& identity);

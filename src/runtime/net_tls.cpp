@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <list>
 #include <mutex>
 
 #include "base/crypto.h"
@@ -30,6 +31,12 @@ constexpr std::string_view kPostgresProtocol = "postgresql";
 using Settings = Owned<SSL_CTX, SSL_CTX_free>;
 Result<Settings> load_settings(const TlsFiles& files);
 
+std::uint64_t serial_in(const X509* certificate) {
+  std::uint64_t serial = 0;
+  if (certificate != nullptr) ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(certificate));
+  return serial;
+}
+
 class OpenSslContext final : public TlsContext {
  public:
   explicit OpenSslContext(std::uint64_t records) : records_per_key(records) {}
@@ -40,6 +47,14 @@ class OpenSslContext final : public TlsContext {
     newest_ = all_settings_.emplace_back(std::move(loaded)).get();
     return {};
   }
+  void set_revoked(const Serials& revoked) override {
+    const std::lock_guard lock(mutex_);
+    if (revoked != *revoked_.load()) revoked_ = &all_lists_.emplace_back(revoked);
+  }
+  [[nodiscard]] std::uint64_t own_serial() const override {
+    return serial_in(SSL_CTX_get0_certificate(newest_));
+  }
+  [[nodiscard]] const Serials& revoked() const { return *revoked_; }
   // It keeps the settings that it began with.
   [[nodiscard]] SSL* new_connection() const { return SSL_new(newest_); }
   [[nodiscard]] bool has_ended() const {
@@ -60,6 +75,8 @@ class OpenSslContext final : public TlsContext {
   Mutex mutex_;
   std::vector<Settings> all_settings_;  // Guarded by mutex_.
   std::atomic<SSL_CTX*> newest_ = nullptr;
+  std::list<Serials> all_lists_{Serials()};  // Guarded by mutex_.
+  std::atomic<const Serials*> revoked_ = &all_lists_.front();
 };
 
 struct Wire {
@@ -172,7 +189,20 @@ class OpenSslChannel final : public net::TlsChannel {
     }
     if (connected && !gateway_name_in(SSL_get0_peer_certificate(ssl_.get())).empty())
       return fail(ErrorCode::kDenied, "{} shows the certificate of a gateway, and not of a node", host);
+    if (connected && shows_revoked()) return fail(ErrorCode::kDenied, "{} shows a revoked certificate", host);
     return connected;
+  }
+
+  // The handshake ends well whatever the client shows, since a token of its own may still let it in.
+  Result<Credit> accept_any_client(Instant deadline) {
+    const bool asks = !context_.revoked().empty();
+    if (asks) SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, [](int, X509_STORE_CTX*) { return 1; });
+    TRY(accept(deadline));
+    if (!asks) return Credit::kGood;
+    if (shows_revoked()) return Credit::kRevoked;
+    const bool is_certified =
+        SSL_get0_peer_certificate(ssl_.get()) != nullptr && SSL_get_verify_result(ssl_.get()) == X509_V_OK;
+    return is_certified ? Credit::kGood : Credit::kUncertified;
   }
 
   // Its certificate is only for servers, since one for clients would open etcd.
@@ -272,6 +302,10 @@ class OpenSslChannel final : public net::TlsChannel {
   }
 
  private:
+  bool shows_revoked() {
+    return context_.revoked().contains(serial_in(SSL_get0_peer_certificate(ssl_.get())));
+  }
+
   // Without a certificate, no other kind of handshake can begin.
   void expect_pass() {
     SSL_certs_clear(ssl_.get());
@@ -436,6 +470,15 @@ Result<std::unique_ptr<net::TlsChannel>> net::TlsChannel::start(const Socket& so
                                                                 Instant deadline, ByteView received) {
   auto channel = std::make_unique<OpenSslChannel>(socket, dynamic_cast<const OpenSslContext&>(tls), received);
   TRY(server_host != nullptr ? channel->connect(*server_host, deadline) : channel->accept(deadline));
+  return channel;
+}
+
+Result<std::unique_ptr<net::TlsChannel>> net::TlsChannel::accept_member(const Socket& socket,
+                                                                        const TlsContext& tls,
+                                                                        Instant deadline, Credit& credit) {
+  auto channel =
+      std::make_unique<OpenSslChannel>(socket, dynamic_cast<const OpenSslContext&>(tls), ByteView());
+  credit = TRY(channel->accept_any_client(deadline));
   return channel;
 }
 

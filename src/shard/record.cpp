@@ -76,6 +76,7 @@ Result<ShardRecord> record_of(const Json& sealed) {
     return fail(ErrorCode::kCorrupt, "the shard record has the wrong version; it must not be edited by hand");
   record.paused = json.at("paused");
   record.barred = json.value("barred", Names());
+  record.revoked = json.value("revoked", Serials());
   record.breaks = json.contains("breaks") ? breaks_of(json.at("breaks")) : breaks_of_0_6(json);
   record.lost_repository = json.value("lost_repository", false);
   record.lost_second_repository = json.value("lost_second_repository", false);
@@ -233,6 +234,7 @@ Bytes ShardRecord::encode() const {
                {"stopped_at", stopped_at ? std::to_string(stopped_at->offset()) : ""},
                {"clock_at_stop", clock_at_stop.time_since_epoch().count()},
                {"generation", generation}};
+  if (!revoked.empty()) json["revoked"] = revoked;
   if (level == FeatureLevel::kRelease6) json.update(numbers_for_0_6(breaks));
   return text_of({{"version", version_of(*this)}, {"crc32c", crc32c(text_of(json))}, {"record", json}});
 }

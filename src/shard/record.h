@@ -91,6 +91,7 @@ struct ShardRecord {
 
   bool paused = false;  // No automatic failover.
   Names barred;         // These neither lead nor join the sync set.
+  Serials revoked;      // The certificates of removed nodes. No decision about roles rests on it.
   Breaks breaks;
   // These four hold until the next timeline is recorded.
   bool awaits_archive = false;   // The archive has saved log that no member has, which the winner must fetch.

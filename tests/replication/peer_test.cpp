@@ -200,6 +200,39 @@ void store_as_ended(const Identity& authority, const Identity& node, const Path&
   ASSERT_EQ(PEM_write_bio_X509(Bio(BIO_new_file(path.c_str(), "w")).get(), certificate.get()), 1);
 }
 
+TEST(PeersUnderTls, OnceACertificateIsRevokedTheSecretCountsOnlyBesideAnother) {
+  const ScratchDir dir;
+  const Identity authority = must(make_authority("test authority"));
+  must(replace_file(dir.path() / "authority", authority.certificate));
+  const auto holder_of = [&](const std::string& name, const std::optional<Identity>& issuer) {
+    TlsFiles files{dir.path() / "authority"};
+    if (issuer) {
+      const Identity own = must(issue_certificate(*issuer, name, {"127.0.0.1"}));
+      files.certificate = files.key = dir.path() / name;
+      must(replace_file(files.key, own.certificate + own.key));
+    }
+    PeerIdentity self = member(name);
+    self.tls = must(TlsContext::load(files));
+    return self;
+  };
+  const PeerIdentity staying = holder_of("n1", authority);
+  const PeerIdentity removed = holder_of("n2", authority);
+  const std::array shut_out{removed, holder_of("n3", std::nullopt),
+                            holder_of("n4", must(make_authority("other")))};
+  const auto server = start_server(staying);
+  const auto service = server->serve(Purpose::kNode, echo);
+  const auto connect = [](const PeerIdentity& self, const PeerServer& to) {
+    return PeerConnection::connect(self, to.address(), Purpose::kNode, generously());
+  };
+  for (const PeerIdentity& self : shut_out) EXPECT_TRUE(connect(self, *server));
+
+  staying.tls->set_revoked({removed.tls->own_serial()});
+  for (const PeerIdentity& self : shut_out)
+    EXPECT_TRUE(fails_with(connect(self, *server), ErrorCode::kDenied));
+  EXPECT_TRUE(connect(holder_of("n5", authority), *server));
+  EXPECT_TRUE(fails_with(connect(staying, *start_server(removed)), ErrorCode::kDenied));
+}
+
 TEST(PeersUnderTls, ANodeWhoseCertificateHasEndedCallsNobodyUntilItIsRenewed) {
   const ScratchDir dir;
   const Identity authority = must(make_authority("test authority"));

@@ -210,6 +210,9 @@ constexpr auto kOperations = std::to_array<Entry>({
   {"member.remove", Kind::kLongWork, [](Node& node, const Json& given, Stop) {
      return nothing(node.remove_member(given.at("name"), given.value("accept_one_copy", false)));
    }},
+  {"certificates.revoke", Kind::kChange, [](Node& node, const Json& given, Stop) {
+     return nothing(node.revoke_certificates(given.at("serials")));
+   }},
   {"member.mark", Kind::kRead, [](Node& node, const Json& given, Stop) -> Result<Json> {
      return Json{{"epoch", node.members_mark(given.at("shard_id"))}};
    }},

@@ -10,6 +10,7 @@ namespace tideline::admin {
 
 using Json = nlohmann::json;
 
+inline constexpr std::string_view kRevokedCaller = "the caller's certificate is revoked";
 inline constexpr std::string_view kOperationPrefix = "/v1/";
 inline constexpr std::string_view kHealthPrefix = "/health/";
 // Beside any operation's arguments: who the caller says that it is.

@@ -24,7 +24,8 @@ constexpr const char* kAccessHeader = "Access";      // Ours alone, since sift()
 constexpr const char* kOperatorHeader = "Operator";  // Likewise.
 constexpr const char* kHostHeader = "Caller-Host";
 
-enum class Access : std::uint8_t { kNone, kMonitor, kAdmin };
+// The first two are kNone with a reason; see Credit.
+enum class Access : std::uint8_t { kRevoked, kUncertified, kNone, kMonitor, kAdmin };
 
 struct Head {
   std::string text;
@@ -56,6 +57,17 @@ Head sift(std::string_view whole) {
 void answer(httplib::Response& response, const Result<Json>& outcome) {
   response.status = outcome ? 200 : http_status_of(outcome.error().code);
   response.set_content(last_line(outcome), kAnswerType);
+}
+
+std::string_view refusal_of(Access access) {
+  if (access == Access::kRevoked) return kRevokedCaller;
+  if (access == Access::kUncertified) {
+    return "since a node was removed, the admin token counts only beside a certificate from the shard's "
+           "authority; set tls_cert_file and tls_key_file, or use an operator's token";
+  }
+  return "the token was refused; check admin_token_file, use TLS if the node has it, and reload the node if "
+         "you "
+         "changed the token";
 }
 
 Caller caller_of(const httplib::Request& request) {
@@ -120,11 +132,9 @@ class Router : public httplib::Server {
       const bool is_page = routes_.pages.contains(request.path);
       const auto access = static_cast<Access>(std::stoi(request.get_header_value(kAccessHeader)));
       const Access for_page = request.path.starts_with(kHealthPrefix) ? Access::kNone : Access::kMonitor;
-      if (access < (is_page ? for_page : Access::kAdmin)) {
+      if (std::max(access, Access::kNone) < (is_page ? for_page : Access::kAdmin)) {
         response.set_header("WWW-Authenticate", "Bearer");
-        answer(response, fail(ErrorCode::kDenied,
-                              "the token was refused; check admin_token_file, use TLS if the node has it, "
-                              "and reload the node if you changed the token"));
+        answer(response, fail(ErrorCode::kDenied, "{}", refusal_of(access)));
       } else if (is_page) {
         const Page page = routes_.pages.at(request.path)();
         response.status = page.status;
@@ -242,14 +252,17 @@ class ThreadedServer : public Server {
     // A plain probe may skip TLS. Its token then counts for nothing, so that nobody comes to rely on sending
     // one in the clear.
     const bool skips_tls = options_.tls && !TRY(stream.opens_with_handshake(deadline));
-    if (options_.tls && !skips_tls) TRY(stream.start_tls_server(*options_.tls, deadline));
+    const Credit credit =
+        options_.tls && !skips_tls ? TRY(stream.accept_member_tls(*options_.tls, deadline)) : Credit::kGood;
     CallerStream http(stream, {kRequestLimit, deadline, kLongestRequestBytes});
     Head head = sift(TRY(http.read_head()));
     if (skips_tls) head.authorization.clear();
     Access access = access_for(head.authorization);
     const Caller caller{access == Access::kNone ? operator_with(head.authorization) : "", connection.host};
+    if (access == Access::kAdmin && credit == Credit::kUncertified) access = Access::kUncertified;
     if (!caller.name.empty()) access = Access::kAdmin;
-    if (access != Access::kNone) {
+    if (credit == Credit::kRevoked) access = Access::kRevoked;
+    if (access > Access::kNone) {
       Stage stage = Stage::kStranger;
       if (!connection.stage.compare_exchange_strong(stage, Stage::kAdmitted)) return {};
       if (++admitted_ > kMaxConnections) return {};

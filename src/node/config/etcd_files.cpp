@@ -24,6 +24,7 @@ Path place_of(const Config& config, const char* suffix) {
 Path etcd_data_dir(const Config& config) { return place_of(config, kData); }
 Path etcd_identity_copy(const Config& config) { return place_of(config, kIdentity); }
 Path etcd_authority_copy(const Config& config) { return place_of(config, kAuthority); }
+Path revocation_list(const Config& config) { return beside(config, ".revoked"); }
 
 Result<> move_etcd_out_of_data_dir(const Config& config) {
   if (!is_inside(config)) return {};

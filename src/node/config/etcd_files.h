@@ -12,6 +12,8 @@ namespace tideline {
 [[nodiscard]] Path etcd_identity_copy(const Config& config);
 // `serve-etcd` leaves here the authority that it started with, since etcd reads that only once.
 [[nodiscard]] Path etcd_authority_copy(const Config& config);
+// The certificates that the machine knows to be revoked. etcd reads it at each handshake.
+[[nodiscard]] Path revocation_list(const Config& config);
 
 // 0.5.0 put them inside a `data_dir` with a final slash. They stay in use there if they cannot be renamed.
 // etcd must not run.

@@ -247,6 +247,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
     record_loss(links, record, noted_loss, losses, standing.stopping());
   // An empty folder answers no peer until etcd has a record, so it has counted as lost until here.
   record.members = known.members;
+  record.revoked = known.revoked;
   if (std::ranges::any_of(reports, [&](const NodeReport& node) { return !known.is_barred(node.name); }))
     record.barred = known.barred;
   Names gone = losses.members;
