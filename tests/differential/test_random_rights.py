@@ -22,19 +22,6 @@ def has_half_of_an_upsert(postgres, role, upsert):
     return bool(postgres.run(holds).rows)
 
 
-def may_skip_a_check(postgres, text, answer):
-    """PostgreSQL does not check the rights for a subquery that it has optimised away."""
-    true_or_subquery = """SELECT FROM pg_policies a JOIN pg_policies b USING (tablename, permissive)
-        WHERE permissive = 'PERMISSIVE' AND a.qual = 'true' AND b.qual ~ 'FROM s.[ab] '"""
-    if "s.barrier" in text and answer.tag == b"SELECT 0":
-        return True
-    return (
-        text.startswith(("SELECT", "WITH"))
-        and answer.state == "00000"
-        and bool(postgres.run(true_or_subquery).rows)
-    )
-
-
 def play(rng, admin, servers, tally):
     source, history = Rights(rng), []
 
@@ -64,7 +51,8 @@ def play(rng, admin, servers, tally):
         ):
             pair.ours.run(FAILURE)
             return
-        if refused == [True, False] and may_skip_a_check(admin.theirs, text, theirs):
+        # PostgreSQL does not check the rights of a barrier view that it has optimised away.
+        if refused == [True, False] and "s.barrier" in text and theirs.tag == b"SELECT 0":
             pair.theirs.run(FAILURE)
             return
         same = tally.record(f"{who}: {text}", ours, theirs)

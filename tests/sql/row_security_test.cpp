@@ -1,4 +1,6 @@
 // What PostgreSQL cannot be asked: tests/differential/test_random_rights.py compares the rest.
+#include <regex>
+
 #include "sql/engine_fixture.h"
 
 namespace tideline::sql_test {
@@ -39,6 +41,40 @@ constexpr std::array kProbes{
     "SELECT id FROM {0} ORDER BY iban::int LIMIT 1",
     "SELECT count(*) FROM {0} WHERE iban::int > random()",
     "EXPLAIN ANALYZE SELECT FROM {0} WHERE iban::int = 1"};
+
+TEST_F(RowSecurityTest, ExplainIsTheSameWhetherHiddenRowsMatchOrNot) {
+  given(R"(INSERT INTO accounts SELECT i, 'bob', i::text, 77 FROM generate_series(5001, 9000) i;
+           CREATE VIEW mine WITH (security_barrier) AS
+             SELECT a.* FROM accounts a JOIN members m USING (tenant) WHERE who = current_user;
+           GRANT SELECT ON mine TO ann)");
+  police("tenant IN (SELECT tenant FROM members WHERE who = current_user AND id > 0)");
+  TestSession ann(node, "ann");
+  for (const char* relation : {"accounts", "mine"}) {
+    for (const char* options :
+         {"COSTS", "ANALYZE, TIMING off, SUMMARY off", "ANALYZE, TIMING off, SUMMARY off, FORMAT json"}) {
+      for (const char* test : {"= {}", "BETWEEN {0} AND {0}", "IN ({}, 99)"}) {
+        const auto plan = [&](TestSession& session, int value) {
+          const std::string text = session(fmt::format("EXPLAIN ({}) SELECT * FROM {} WHERE n {}", options,
+                                                       relation, fmt::format(fmt::runtime(test), value)));
+          return std::regex_replace(text, std::regex(fmt::format(R"(([=\[{{(] ?){}\b)", value)), "$1?");
+        };
+        EXPECT_GT(plan(ann, 77).size(), 20U);
+        EXPECT_EQ(plan(ann, 77), plan(ann, 78));
+        EXPECT_NE(plan(sql, 77), plan(sql, 78));
+      }
+    }
+  }
+}
+
+TEST_F(RowSecurityTest, APolicyBesideOneThatIsTrueNeedsNoRightsAndDoesNotRun) {
+  police("tenant IN (SELECT tenant FROM members)");
+  given("REVOKE ALL ON members FROM PUBLIC");
+  TestSession ann(node, "ann");
+  EXPECT_EQ(ann("SELECT count(*) FROM accounts"), "42501");
+  given("CREATE POLICY everything ON accounts USING (true)");
+  EXPECT_EQ(ann("SELECT count(*) FROM accounts"), "4000");
+  EXPECT_EQ(ann("SELECT count(*) FROM accounts WHERE tenant IN (SELECT tenant FROM members)"), "42501");
+}
 
 TEST_F(RowSecurityTest, NoConditionMeetsAHiddenRow) {
   TestSession ann(node, "ann");

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "sql/plan/explained.h"
+#include "sql/plan/sizes.h"
 #include "sql/types/json.h"
 #include "sql/types/text.h"
 
@@ -53,6 +54,7 @@ struct Options {
   bool timing = false;
   bool summary = false;
   bool json = false;
+  bool counts_only_result = false;
 };
 
 double milliseconds(Duration time) { return std::chrono::duration<double, std::milli>(time).count(); }
@@ -141,6 +143,9 @@ class Explain final : public Operator {
     append(std::string(indent, ' ').append(text));
   }
 
+  [[nodiscard]] bool shows_counts(const Shown& shown) const {
+    return options_.analyze && (!options_.counts_only_result || &shown == tree_.data());
+  }
   static double per_loop(const PlanNode& node, double total) {
     return total / static_cast<double>(std::max<std::uint64_t>(node.loops, 1));
   }
@@ -158,9 +163,9 @@ class Explain final : public Operator {
     if (!node.alias.empty()) append(" " + quote_identifier(node.alias));
     if (options_.costs)
       append(fmt::format("  (cost={:.0f} rows={:.0f})", shown.estimate.cost, shown.estimate.rows));
-    if (options_.analyze && node.loops == 0) {
+    if (shows_counts(shown) && node.loops == 0) {
       append(" (never executed)");
-    } else if (options_.analyze) {
+    } else if (shows_counts(shown)) {
       append(fmt::format(" (actual {}rows={:.2f} loops={})",
                          options_.timing ? fmt::format("time={:.3f} ", time_of(node)) : "", rows_of(node),
                          node.loops.load()));
@@ -187,8 +192,8 @@ class Explain final : public Operator {
       number("Total Cost", shown.estimate.cost, 0);
       number("Plan Rows", shown.estimate.rows, 0);
     }
-    if (options_.timing) number("Actual Total Time", time_of(node), 3);
-    if (options_.analyze) {
+    if (shows_counts(shown) && options_.timing) number("Actual Total Time", time_of(node), 3);
+    if (shows_counts(shown)) {
       number("Actual Rows", rows_of(node), 2);
       number("Actual Loops", static_cast<double>(node.loops), 0);
     }
@@ -213,13 +218,14 @@ class Explain final : public Operator {
 }  // namespace
 
 PlannedStatement plan_explain(Planning planning, const PgQuery__ExplainStmt& explain) {
-  const Options options(NODES(explain, options));
+  Options options(NODES(explain, options));
   if (!is_plannable(*explain.query) && !NODE_IS(*explain.query, SELECT_STMT))
     throw unsupported(fmt::format("EXPLAIN of {}", node_name(*explain.query)));
   Execution& execution = planning.execution;
   execution.is_explained = true;
   const Instant start = now();
   QueryPtr explained = plan_statement(planning, *explain.query).query;
+  options.counts_only_result = Sizes::of(execution).is_discreet();
   if (!options.analyze) {
     execution.write_action = {};
     for (Execution::TableUse& use : execution.tables) use.mode = txn::LockMode::kRead;

@@ -9,7 +9,7 @@
 namespace tideline::sql {
 
 void Planning::require(const Object& table, Privileges needed, std::uint16_t column) const {
-  if (!defines_view) execution.runtime().require(*execution.catalog, table, needed, column);
+  if (!defines_view && !is_discarded) execution.runtime().require(*execution.catalog, table, needed, column);
 }
 
 void Planning::use(const Object& table, txn::LockMode mode, Privileges needed) const {

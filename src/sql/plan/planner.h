@@ -43,6 +43,7 @@ struct Planning {
   std::size_t view_depth = 0;
   Oid owner = 0;                          // Of the view that it lies in.
   bool defines_view = false;              // Then nothing is read, and nobody needs any privilege.
+  bool is_discarded = false;              // It is bound only for its errors, so it needs no privilege either.
   const BoundView* view = nullptr;        // That it lies in.
   ViewRecorder* view_recorder = nullptr;  // While the text of a new view is bound.
   std::vector<Oid> policed;               // The tables in whose policies it lies.

@@ -3,6 +3,7 @@
 #include "sql/catalog/policies.h"
 #include "sql/plan/effects.h"
 #include "sql/plan/restrictions.h"
+#include "sql/plan/sizes.h"
 #include "sql/plan/view_text.h"
 
 namespace tideline::sql {
@@ -23,6 +24,7 @@ std::vector<const RowSecurity*> security_for(const Planning& planning, const Tab
   if (planning.defines_view) return {};
   Runtime& runtime = planning.execution.runtime();
   std::vector<const RowSecurity*> all = runtime.row_security_of(*planning.execution.catalog, table);
+  if (!all.empty()) Sizes::note_hidden_rows(planning.execution);
   // A subscription that skipped the rows which it cannot see would differ from its publisher unnoticed.
   if (all.empty() || (runtime.settings.effects().row_security && !runtime.is_replica())) return all;
   throw SqlError(sqlstate::kInsufficientPrivilege,
@@ -38,6 +40,14 @@ bool has_subquery(const Policy& policy, Execution& execution) {
                   [&](const Node& node) { found = found || NODE_IS(node, SUB_LINK); });
   }
   return found;
+}
+
+bool is_plainly_true(ByteView stored, Execution& execution) {
+  const View condition = condition_in(stored);
+  const auto parsed = parse_view(condition, execution.runtime(), execution.memory());
+  const Node& where = *parsed->script->statements()[0]->select_stmt->where_clause;
+  return NODE_IS(where, A_CONST) && where.a_const->val_case == PG_QUERY__A__CONST__VAL_BOOLVAL &&
+         where.a_const->boolval->boolval != 0;
 }
 
 // The policy is the newest, and the snapshot may be older.
@@ -86,26 +96,34 @@ ExprPtr bind_policy(QueryScope& scope, Relation& relation, const Policy& policy,
 // All must hold: first one for the permissive policies together, and then one for each restrictive policy.
 std::vector<NamedCondition> bind_policies(QueryScope& scope, Relation& relation, Command command,
                                           CheckedRow row) {
-  const Execution& execution = scope.planning.execution;
+  Execution& execution = scope.planning.execution;
   std::vector<NamedCondition> all;
   for (const RowSecurity* security : security_for(scope.planning, *relation.table)) {
     const StoredRole& role = execution.runtime().role(*execution.catalog);
     const auto names_role = [&](Oid named) { return named == kEveryRole || role.inherits_from(named); };
-    const auto bind_those = [&](bool permissive, const auto& take) {
-      for (const Policy& policy : security->policies) {
-        const Bytes& stored = row == CheckedRow::kNew && !policy.check.empty() ? policy.check : policy.filter;
-        if (policy.permissive == permissive && !stored.empty() &&
-            (policy.command == command || policy.command == Command::kAll) &&
-            std::ranges::any_of(policy.roles, names_role))
-          take(bind_policy(scope, relation, policy, stored), policy.name);
-      }
+    const auto stored = [&](const Policy* policy) -> const Bytes& {
+      return row == CheckedRow::kNew && !policy->check.empty() ? policy->check : policy->filter;
     };
+    std::vector<const Policy*> permissive;
+    std::vector<const Policy*> restrictive;
+    for (const Policy& policy : security->policies) {
+      if (!stored(&policy).empty() && (policy.command == command || policy.command == Command::kAll) &&
+          std::ranges::any_of(policy.roles, names_role))
+        (policy.permissive ? permissive : restrictive).push_back(&policy);
+    }
+    if (permissive.empty()) return {{make_constant(TypeId::kBool, Value::boolean(false)), ""}};
+    // The others then never run, so as in PostgreSQL, the role need not be able to read their tables.
+    const auto is_true = [&](const Policy* policy) { return is_plainly_true(stored(policy), execution); };
+    const bool passes_all = permissive.size() > 1 && std::ranges::any_of(permissive, is_true);
     std::vector<ExprPtr> any;
-    bind_those(true, [&](ExprPtr bound, const std::string& /*name*/) { any.push_back(std::move(bound)); });
-    if (any.empty()) return {{make_constant(TypeId::kBool, Value::boolean(false)), ""}};
+    for (const Policy* policy : permissive) {
+      const Override discarded(scope.planning.is_discarded, scope.planning.is_discarded || passes_all);
+      any.push_back(bind_policy(scope, relation, *policy, stored(policy)));
+    }
+    if (passes_all) any = {make_constant(TypeId::kBool, Value::boolean(true))};
     all.emplace_back(any.size() == 1 ? any[0] : make_or(std::move(any)), "");
-    bind_those(false,
-               [&](ExprPtr bound, const std::string& name) { all.emplace_back(std::move(bound), name); });
+    for (const Policy* policy : restrictive)
+      all.emplace_back(bind_policy(scope, relation, *policy, stored(policy)), policy->name);
   }
   return all;
 }

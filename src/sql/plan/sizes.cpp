@@ -263,7 +263,7 @@ PathSize Sizes::known_path_size(const AccessPath& path, double indifferent_below
 PathSize Sizes::path_size(const AccessPath& path, double indifferent_below) {
   // Parameters may point to another leaf than the sample each time.
   const auto known = [&](const ExprPtr& value) {
-    return !(path.is_sample && contains(*value, ExprKind::kParameter)) && is_known(value);
+    return !is_discreet_ && !(path.is_sample && contains(*value, ExprKind::kParameter)) && is_known(value);
   };
   const auto skipped = std::ranges::find(path.parts, AccessPath::Part::kEach, &AccessPath::Part::kind);
   if (skipped == path.parts.end() && !path.whole_keys && path.all_values(known))

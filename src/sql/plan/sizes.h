@@ -19,6 +19,13 @@ class Sizes final : public Assumptions {
   // That of the statement.
   static Sizes& of(Execution& execution);
 
+  // For a statement that reads where some rows are hidden from its user. Its EXPLAIN then goes by typical
+  // values, and counts only the result. Otherwise it would tell which values those rows have.
+  static void note_hidden_rows(Execution& execution) {
+    if (execution.is_explained) of(execution).is_discreet_ = true;
+  }
+  [[nodiscard]] bool is_discreet() const { return is_discreet_; }
+
   [[nodiscard]] double table_rows(const Table& table);
   // These two are no assumptions. The first gives nothing if the values cannot be known yet.
   [[nodiscard]] std::optional<std::vector<const Table*>> leaves_for_now(const Pruning& pruning);
@@ -66,6 +73,7 @@ class Sizes final : public Assumptions {
   Slots slots_;
   std::vector<Assumption> assumptions_;
   bool is_provisional_ = false;  // It was made without the parameters, or holds their values.
+  bool is_discreet_ = false;
   Instant data_checked_at_ = now();
 
   std::map<std::pair<TreeId, std::size_t>, double>

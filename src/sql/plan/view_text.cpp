@@ -1,6 +1,7 @@
 #include "sql/plan/view_text.h"
 
 #include <fmt/format.h>
+#include "sql/plan/sizes.h"
 
 #include <algorithm>
 
@@ -253,7 +254,13 @@ Relation& add_view(QueryScope& scope, const View& view) {
   }
   const View* newest =
       execution.runtime().newer_rights() ? find_view(*execution.runtime().newer_rights(), view.oid) : nullptr;
-  if (view.security_barrier || (newest != nullptr && newest->security_barrier)) derived->make_barrier();
+  if (view.security_barrier || (newest != nullptr && newest->security_barrier)) {
+    derived->make_barrier();
+    const Catalog& rights = newest != nullptr ? *execution.runtime().newer_rights() : *execution.catalog;
+    const StoredRole* user = rights.find_role(execution.runtime().user_oid());
+    if (user == nullptr || !user->acts_for((newest != nullptr ? newest : &view)->owner))
+      Sizes::note_hidden_rows(execution);
+  }
   Relation& relation = scope.add_relation(view.name, std::move(columns));
   relation.derived = std::move(derived);
   relation.is_subquery = true;
