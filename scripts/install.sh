@@ -36,7 +36,7 @@ apt-get install -y -qq --no-install-recommends -o DPkg::Lock::Timeout=300 "${mis
 for package in "${missing[@]}"; do
   case $package in
     etcd-server) systemctl disable etcd 2>/dev/null || true ;;
-    pgbouncer | prometheus) systemctl disable "$package" 2>/dev/null || true ;;
+    pgbouncer | prometheus*) systemctl disable "$package" 2>/dev/null || true ;;
     postgresql-15) echo manual >/etc/postgresql/15/main/start.conf || true ;;
   esac
 done

@@ -4,6 +4,8 @@
 
 #include "base/logging.h"
 #include "pages/pages.h"
+#include "sql/catalog/audit_trail.h"
+#include "sql/error.h"
 
 namespace tideline::changes {
 namespace {
@@ -12,14 +14,34 @@ using Kind = SlotRequest::Kind;
 
 constexpr Duration kSweepGap = 1s;
 constexpr Duration kArchiveLookGap = 10s;
+constexpr char kAuditedMark = 0x40;  // In place of a kind: an entry comes first. 0.6.0 refuses that.
+
+Result<> record(txn::Transaction& transaction, const std::optional<sql::AuditEntry>& entry) try {
+  if (entry) sql::add_fact_to_trail(transaction, *entry);
+  return {};
+} catch (const sql::SqlError& error) {
+  return fail(ErrorCode::kUnavailable, "the audit trail cannot be written: {}", error.message);
+}
 
 }  // namespace
 
+Bytes SlotRequest::encode() const {
+  Bytes head;
+  if (entry) Encoder(head).put(kAuditedMark).put_sized(entry->encode());
+  return head + static_cast<char>(kind) + encode_slot(slot);
+}
+
 Result<SlotRequest> SlotRequest::decode(ByteView bytes) {
   Decoder in(bytes);
+  std::optional<sql::AuditEntry> entry;
+  if (bytes.starts_with(kAuditedMark)) {
+    in.get<char>();
+    entry = sql::AuditEntry::decode(in.get_sized());
+    if (!entry) return fail(ErrorCode::kInvalid, "malformed request about a slot");
+  }
   const auto kind = in.get<Kind>();
   if (kind > Kind::kDrop) return fail(ErrorCode::kUnsupported, "unknown request about a slot");
-  return SlotRequest{kind, TRY(decode_slot(in.rest()))};
+  return SlotRequest{kind, TRY(decode_slot(in.rest())), std::move(entry)};
 }
 
 Result<std::unique_ptr<SlotKeeper>> SlotKeeper::open(txn::Database& database, Tenure tenure) {
@@ -159,7 +181,7 @@ Result<> SlotKeeper::store_forgotten() {
 Result<Slot> SlotKeeper::decide(const SlotRequest& request) {
   const Slot& asked = request.slot;
   const std::optional<Slot> found = find(asked.name);
-  if (!found && request.kind == Kind::kCreate) return create(asked);
+  if (!found && request.kind == Kind::kCreate) return create(request);
   if (!found) return fail(ErrorCode::kNotFound, "replication slot \"{}\" does not exist", asked.name);
 
   Slot slot = judged(*found);
@@ -175,7 +197,7 @@ Result<Slot> SlotKeeper::decide(const SlotRequest& request) {
     }
   }
   if (request.kind == Kind::kDrop || (request.kind == Kind::kRelease && asked.temporary)) {
-    TRY(erase(slot.name));
+    TRY(erase(slot.name, request.entry));
     return slot;
   }
   slot.holder = request.kind == Kind::kRelease || slot.lost() ? sql::SlotHolder() : asked.holder;
@@ -191,20 +213,21 @@ Result<Slot> SlotKeeper::decide(const SlotRequest& request) {
   return slot;
 }
 
-Result<Slot> SlotKeeper::create(Slot wanted) {
+Result<Slot> SlotKeeper::create(SlotRequest request) {
   if (slots().size() >= kMaxSlots)
     return fail(ErrorCode::kTooLarge, "all {} replication slots are in use; drop one", kMaxSlots);
   MutexLock lock(mutex_);
-  wanted.restart = next_restart_ = std::max(next_restart_, database_.start_of_open_notes());
+  request.slot.restart = next_restart_ = std::max(next_restart_, database_.start_of_open_notes());
   creating_ = true;
   lock.unlock();
-  Result<Slot> created = store_new(std::move(wanted));
+  Result<Slot> created = store_new(std::move(request));
   lock.lock();
   creating_ = false;
   return created;
 }
 
-Result<Slot> SlotKeeper::store_new(Slot wanted) {
+Result<Slot> SlotKeeper::store_new(SlotRequest request) {
+  Slot& wanted = request.slot;
   txn::Transaction transaction(database_);
   transaction.begin();
   // After `restart` was chosen, so that no transaction that commits later has a change before that.
@@ -212,19 +235,20 @@ Result<Slot> SlotKeeper::store_new(Slot wanted) {
   (void)TRY(transaction.commit());
   wanted.shard_id = tenure_.shard_id;
   wanted.timeline = tenure_.timeline;
-  TRY(store(wanted));
+  TRY(store(wanted, request.entry));
   heard_[wanted.name] = now();
   start_sweeping();
   return wanted;
 }
 
-Result<> SlotKeeper::store(const Slot& slot) {
+Result<> SlotKeeper::store(const Slot& slot, const std::optional<sql::AuditEntry>& entry) {
   const std::optional<Slot> before = find(slot.name);
   if (before == slot) return {};
   txn::Transaction transaction(database_);
   transaction.begin();
   if (before || slot.lost()) transaction.mark_as_vital();
   TRY(before ? put_slot(transaction, slot) : add_slot(transaction, slot));
+  TRY(record(transaction, entry));
   const Lsn commit = TRY(transaction.commit());
   if (slot.lost() && !(before && before->lost()))
     report_warning("slot.lost", "replication slot {} is lost, since {}", slot.name, slot.why_lost());
@@ -235,11 +259,12 @@ Result<> SlotKeeper::store(const Slot& slot) {
   return {};
 }
 
-Result<> SlotKeeper::erase(const std::string& name) {
+Result<> SlotKeeper::erase(const std::string& name, const std::optional<sql::AuditEntry>& entry) {
   txn::Transaction transaction(database_);
   transaction.begin();
   transaction.mark_as_vital();
   TRY(erase_slot(transaction, name));
+  TRY(record(transaction, entry));
   const Lsn commit = TRY(transaction.commit());
   heard_.erase(name);
   const MutexLock lock(mutex_);

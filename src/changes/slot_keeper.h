@@ -7,6 +7,7 @@
 #include "changes/slot_table.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
+#include "sql/audit.h"
 
 namespace tideline::changes {
 
@@ -23,11 +24,12 @@ struct SlotRequest {
   // The progress in a kRenewIdle is shown, but not stored.
   enum class Kind : std::uint8_t { kCreate, kTake, kRenew, kRenewIdle, kRelease, kDrop };
 
-  [[nodiscard]] Bytes encode() const { return static_cast<char>(kind) + encode_slot(slot); }
+  [[nodiscard]] Bytes encode() const;
   static Result<SlotRequest> decode(ByteView bytes);
 
   Kind kind;
   Slot slot;  // Its name, who asks as its holder, and the positions to raise it to.
+  std::optional<sql::AuditEntry> entry;  // For the commit that creates or drops it.
 };
 
 // Lives for one tenure. Thread-safe.
@@ -68,10 +70,12 @@ class SlotKeeper {
 
  private:
   [[nodiscard]] Result<Slot> decide(const SlotRequest& request) REQUIRES(turn_);
-  [[nodiscard]] Result<Slot> create(Slot wanted) REQUIRES(turn_);
-  [[nodiscard]] Result<Slot> store_new(Slot wanted) REQUIRES(turn_);
-  [[nodiscard]] Result<> store(const Slot& slot) REQUIRES(turn_);
-  [[nodiscard]] Result<> erase(const std::string& name) REQUIRES(turn_);
+  [[nodiscard]] Result<Slot> create(SlotRequest request) REQUIRES(turn_);
+  [[nodiscard]] Result<Slot> store_new(SlotRequest request) REQUIRES(turn_);
+  [[nodiscard]] Result<> store(const Slot& slot, const std::optional<sql::AuditEntry>& entry = {})
+      REQUIRES(turn_);
+  [[nodiscard]] Result<> erase(const std::string& name, const std::optional<sql::AuditEntry>& entry = {})
+      REQUIRES(turn_);
   [[nodiscard]] std::optional<Slot> find(const std::string& name) const;
   [[nodiscard]] std::vector<Slot> stored_slots() const;
   [[nodiscard]] Slot judged(Slot slot) const;

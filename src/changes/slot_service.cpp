@@ -222,6 +222,9 @@ Lsn SlotService::create(Runtime& session, const CreateSlot& command,
                         const std::function<Lsn()>& take_snapshot) {
   SlotRequest request = request_of(session, Kind::kCreate, command.slot);
   request.slot.temporary = command.temporary;
+  request.entry = session.audit_entry(
+      fmt::format("CREATE_REPLICATION_SLOT {}{}", command.slot, command.temporary ? " TEMPORARY" : ""),
+      {command.slot});
   if (command.plugin != "pgoutput")
     throw sql::unsupported(fmt::format("output plugin \"{}\"", command.plugin)).with_hint("Use pgoutput.");
   if (!links_.open_archive) {
@@ -285,6 +288,7 @@ std::string_view SlotService::run(Runtime& session, const AlterSlot& command) {
 
 std::string_view SlotService::run(Runtime& session, const DropSlot& command) {
   SlotRequest request = request_of(session, Kind::kDrop, command.slot);
+  request.entry = session.audit_entry("DROP_REPLICATION_SLOT " + command.slot, {command.slot});
   const Lease own = own_temporary(session, command.slot);
   if (own) request.slot.holder = own->slot().holder;
   insist(session, request, command.waits ? kNever : now() + kPatienceWithHolder);

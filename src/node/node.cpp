@@ -351,6 +351,7 @@ class RunningNode final : public Node {
     return report;
   }
 
+  Lender<AuditKeeper>& audit_keeper() override { return service_.audit_keeper; }
   Result<> with_sql(const std::function<Result<>(sql::Engine&)>& use) override {
     const auto instance = service_.serving.borrow();
     return instance ? use(instance->sql()) : fail(not_serving());

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "node/common/audit_keeper.h"
 #include "node/config/config.h"
 #include "node/config/settings.h"
 #include "node/parts/repairs.h"
@@ -70,6 +71,7 @@ class Node {
   // On any node. Adding a member, or removing one of the sync set, needs the primary. For `accept_one_copy`,
   // see shard/whole_copies.h.
   [[nodiscard]] virtual Result<> set_paused(bool paused) = 0;
+  [[nodiscard]] virtual Lender<AuditKeeper>& audit_keeper() = 0;
   [[nodiscard]] virtual Result<> revoke_certificates(const Serials& serials) = 0;
   [[nodiscard]] virtual Result<> set_barred(const std::string& name, bool bar, bool accept_one_copy) = 0;
   // `replaced` is empty, or a standby that is to go. If that is silent, it must stay off.

@@ -1,5 +1,7 @@
 """The audit trail outlives its authors, a failover, a restore and a rollback."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 from harness import eventually, sql
@@ -93,6 +95,45 @@ def test_two_rollbacks_in_a_row_and_the_loss_of_their_leader_erase_nothing(new_s
     assert [command for _, command in commands(shard)].count("rollback") == 2
 
 
+def test_a_rollback_keeps_the_entries_that_were_made_while_it_prepared(new_shard):
+    shard = new_shard().up()
+    leader = shard.standbys()[-1]
+    shard.run("cluster", "stop", leader)
+    shard.run("cluster", "start", leader, env={"TIDELINE_FAULTS": "rollback.staged=sleep:4000"})
+    shard.run("status", "--wait", "90s")
+    shard.sql(LEDGER)
+    shard.run("backup", "create")
+    shard.run("restore-point", "before")
+    saved = []
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(shard.run, "rollback", leader, "--to-name", "before", "--yes")
+        with psycopg.connect(shard.conninfo(), autocommit=True) as session, pytest.raises(psycopg.Error):
+            while True:
+                text = f"CREATE ROLE meanwhile_{len(saved)}"
+                session.execute(text)
+                saved.append(("tideline", text))
+                session.execute("SELECT pg_sleep(0.02)")
+        command.result()
+    await_delivery(shard)
+    assert saved and set(saved) <= set(trail(shard, "definition"))
+    assert shard.sql("SELECT count(*) FROM pg_roles WHERE rolname LIKE 'meanwhile%'") == [(0,)]
+
+
+def test_slots_that_are_made_and_dropped_through_any_node_are_recorded(new_shard):
+    shard = new_shard().up()
+    shard.sql("CREATE USER cdc REPLICATION PASSWORD 'dummy'")
+    shard.await_replay()
+    on_standby = f"{shard.conninfo(shard.standbys()[0])} user=cdc password=dummy"
+    sql(on_standby, "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
+    with pytest.raises(psycopg.errors.UndefinedObject):
+        shard.sql("SELECT pg_drop_replication_slot('absent')")
+    shard.sql("BEGIN; SELECT pg_drop_replication_slot('feed'); ROLLBACK")
+    assert trail(shard, "definition")[1:] == [
+        ("cdc", "CREATE_REPLICATION_SLOT feed"),
+        ("tideline", "DROP_REPLICATION_SLOT feed"),
+    ]
+
+
 def test_an_operators_token_names_him_until_it_is_revoked(new_shard, folder):
     shard = new_shard().up()
     token = folder / "alice.token"
@@ -109,17 +150,43 @@ def test_an_operators_token_names_him_until_it_is_revoked(new_shard, folder):
     assert {command for author, command in commands(shard) if author == "alice"} == {"pause", "switchover"}
 
 
+def leave_alone(shard):
+    survivor = shard.standbys()[0]
+    shard.kill(*{"n1", "n2", "n3"} - {survivor})
+    return survivor
+
+
 def test_a_command_without_a_primary_waits_for_one_through_a_crash(new_shard):
     shard = new_shard().up()
-    survivor = next(name for name in ("n1", "n2", "n3") if name != shard.primary())
-    others = {"n1", "n2", "n3"} - {survivor}
-    shard.kill(*others)
+    survivor = leave_alone(shard)
     shard.run("resume")
     eventually("the outbox", lambda: (shard.dir / survivor / "audit_outbox").exists())
     shard.kill(survivor)
     shard.run("cluster", "up")
     await_delivery(shard)
     assert commands(shard) == [("(admin token)", "resume")]
+
+
+def test_an_outbox_that_cannot_be_read_is_reported_and_kept_until_it_can(new_shard):
+    shard = new_shard().up()
+    survivor = leave_alone(shard)
+    shard.run("resume")
+    outbox = shard.dir / survivor / "audit_outbox"
+    eventually("the outbox", outbox.exists)
+    shard.kill(survivor)
+    stored = outbox.read_bytes()
+    outbox.write_bytes(stored[:5])
+    shard.run("cluster", "up")
+    await_delivery(shard)
+    assert commands(shard) == [("(the node)", "entries")]
+
+    [kept] = outbox.parent.glob("audit_outbox.unread-*")
+    assert kept.read_bytes() == stored[:5]
+    shard.kill(survivor)
+    kept.write_bytes(stored)
+    shard.run("cluster", "up")
+    await_delivery(shard)
+    assert ("(admin token)", "resume") in commands(shard) and not kept.exists()
 
 
 def test_a_refused_login_is_listed(lone_node):

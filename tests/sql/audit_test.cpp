@@ -37,6 +37,29 @@ TEST_F(AuditTest, HasEachCommittedChangeOnceWithItsAuthor) {
                                 "ann: CREATE INDEX CONCURRENTLY ON t (n)", "ann: ALTER TABLE t ADD k int"}));
 }
 
+TEST_F(AuditTest, HasEachSetvalSinceNoRollbackUndoesOne) {
+  given("CREATE SEQUENCE s; CREATE TEMP SEQUENCE scratch");
+  expect({{"BEGIN; SELECT setval('s', 7); ROLLBACK", "7"},
+          {"SELECT setval('s', 9, false), 1 / (currval('s') - 7)", "22012"},
+          {"SELECT setval('s', 0)", "22003"},
+          {"SELECT setval('scratch', 3)", "3"},
+          {"SELECT count(setval('s', i)) FROM generate_series(1, 500) i", "500"}});
+  const std::vector<std::string> all = trail();
+  ASSERT_EQ(all.size(), 503U);
+  EXPECT_TRUE(all[1].ends_with(": setval of s to 7"));
+  EXPECT_TRUE(all[2].ends_with(": setval of s to 9, not yet drawn"));
+}
+
+TEST_F(AuditTest, TheEntryOfASetvalHoldsNobodyUpAndFailsNoCommit) {
+  given("CREATE SEQUENCE s; CREATE TABLE t (n int)");
+  TestSession other(node);
+  EXPECT_EQ(sql("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO t SELECT setval('s', 7)"), "INSERT 0 1");
+  EXPECT_EQ(other("SET lock_timeout = '5s'; SELECT setval('s', 8)"), "8");
+  EXPECT_EQ(other("CREATE ROLE meanwhile"), "CREATE ROLE");
+  EXPECT_EQ(sql("SELECT setval('s', 9)"), "9");
+  EXPECT_EQ(sql("COMMIT"), "COMMIT");
+}
+
 TEST_F(AuditTest, ADroppedRoleKeepsItsName) {
   const auto oid =
       static_cast<std::uint32_t>(std::stoul(sql("CREATE ROLE gone; SELECT 'gone'::regrole::oid")));

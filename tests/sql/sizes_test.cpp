@@ -38,6 +38,19 @@ TEST_F(SizesTest, RowsAreEstimatedWhateverTheirLengths) {
       {{"SELECT reltuples BETWEEN 16000 AND 24000 FROM pg_class WHERE relname IN ('t', 't_s_idx')", "t;t"}});
 }
 
+TEST_F(SizesTest, WrittenRowsAreCountedOneByOneAndInBatches) {
+  given(R"(CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE idle (n int);
+           CREATE TABLE child (id int REFERENCES t ON DELETE CASCADE);
+           INSERT INTO t SELECT i, 0 FROM generate_series(1, 5000) i; INSERT INTO child VALUES (1), (1);
+           INSERT INTO t VALUES (1, 0), (0, 0) ON CONFLICT (id) DO UPDATE SET n = 1;
+           INSERT INTO t VALUES (2, 0) ON CONFLICT DO NOTHING;
+           DELETE FROM t WHERE id = 1; DELETE FROM child; ALTER TABLE child DROP CONSTRAINT child_id_fkey;
+           UPDATE t SET n = 2 WHERE id > 1000; DELETE FROM t WHERE id > 2000)");
+  expect({{"BEGIN; UPDATE t SET id = -1 WHERE id = 0; ROLLBACK", "ROLLBACK"},
+          {"SELECT relname, n_tup_ins, n_tup_upd, n_tup_del FROM pg_stat_user_tables ORDER BY 1",
+           "child|2|0|2;idle|0|0|0;t|5001|4002|3001"}});
+}
+
 TEST_F(SizesTest, ArePrintedAsInPostgres) {
   expect({{"SELECT pg_size_pretty(n) FROM unnest('{10239, 10240, 10485247, 10485248, -10752}'::int8[]) n",
            "10239 bytes;10 kB;10239 kB;10 MB;-11 kB"},

@@ -42,12 +42,15 @@ Result<Json> list_trail(Node& node, const Json& given) {
   });
 }
 
-Result<Json> take_entry(Node& node, const Json& given, const Caller& caller) {
+Result<Json> take_entries(Node& node, const Json& given, const Caller& caller) {
   if (!caller.name.empty()) return fail(ErrorCode::kDenied, "only a node may add to the audit trail");
-  const std::optional<AuditEntry> entry =
-      AuditEntry::decode(from_base64(given.at("entry").get<std::string>()).value_or(Bytes()));
-  if (!entry) return fail(ErrorCode::kInvalid, "the entry is malformed");
-  TRY(node.with_sql([&](sql::Engine& engine) { return engine.add_to_audit_trail({&*entry, 1}, 1s); }));
+  std::vector<AuditEntry> entries;
+  for (const std::string& text : given.at("entries").get<std::vector<std::string>>()) {
+    std::optional<AuditEntry> entry = AuditEntry::decode(from_base64(text).value_or(Bytes()));
+    if (!entry) return fail(ErrorCode::kInvalid, "an entry is malformed");
+    entries.push_back(*std::move(entry));
+  }
+  TRY(node.with_sql([&](sql::Engine& engine) { return engine.add_to_audit_trail(entries, 1s); }));
   return Json::object();
 }
 
@@ -57,7 +60,7 @@ void add_audit_operations(Routes& routes, Node& node, AuditOutbox& outbox) {
   auto& all = routes.operations;
   all["audit.list"].run = [&node](const Json& given, Stop, const Caller&) { return list_trail(node, given); };
   all["audit.add"].run = [&node](const Json& given, Stop, const Caller& caller) {
-    return take_entry(node, given, caller);
+    return take_entries(node, given, caller);
   };
   all["audit.local"].run = [&node, &outbox](const Json&, Stop, const Caller&) -> Result<Json> {
     const auto logins = [](sql::Engine& engine) -> Result<Json> {

@@ -1,6 +1,7 @@
 #include "node/admin/audit_outbox.h"
 
 #include "base/crypto.h"
+#include "base/ids.h"
 #include "base/logging.h"
 #include "runtime/fault.h"
 #include "runtime/file.h"
@@ -15,21 +16,17 @@ constexpr Duration kRetryGap = 500ms;
 constexpr Duration kSavePatience = 1s;
 // A switchover away from a sick disk must not wait for that disk.
 constexpr Duration kStorePatience = 100ms;
-constexpr std::size_t kMostParcels = 10'000;
+constexpr std::size_t kMostBytesACall = 32 * kKiB;  // In base64, they must fit one request.
 
 // Each is sealed by itself, so damage costs no more than what follows it.
-std::vector<AuditEntry> read_entries(const Path& file) {
-  const Bytes stored = read_file(file).value_or(Bytes());
-  std::vector<AuditEntry> entries;
+Result<> read_entries(const Path& file, std::vector<AuditEntry>& entries) {
+  const Bytes stored = TRY(read_file(file));
   for (Decoder in(stored); !in.rest().empty();) {
     std::optional<AuditEntry> entry = AuditEntry::decode(in.get_sized());
-    if (!entry) {
-      report_warning("audit.outbox_damaged", "{} is damaged after {} entries", file.string(), entries.size());
-      break;
-    }
+    if (!entry) return fail(ErrorCode::kCorrupt, "{} is damaged", file.string());
     entries.push_back(*std::move(entry));
   }
-  return entries;
+  return {};
 }
 
 Result<> write_entries(const Path& file, const std::vector<AuditEntry>& entries) {
@@ -39,38 +36,67 @@ Result<> write_entries(const Path& file, const std::vector<AuditEntry>& entries)
   return replace_file(file, stored);
 }
 
+// A file that cannot be read must neither keep the node down nor be overwritten. It is set aside, the trail
+// hears of that, and each start tries it again.
+std::vector<AuditEntry> entries_left_in(const Path& data_dir) {
+  const Path file = data_dir / kFileName;
+  const std::string aside = fmt::format("{}.unread-", kFileName);
+  std::vector<AuditEntry> entries;
+  if (const Result<> read = read_entries(file, entries); !read && read.error().code != ErrorCode::kNotFound) {
+    const Path kept = data_dir / (aside + random_hex(4));
+    const std::string text =
+        fmt::format("entries may be missing here, since {}; it is {}", read.error().message,
+                    rename_file(file, kept) ? "kept as " + kept.string() : "not kept");
+    report_error("audit.outbox_unread", "{}", text);
+    entries.push_back(
+        {.time = wall_now(), .kind = AuditEntry::Kind::kCommand, .author = "(the node)", .text = text});
+    (void)write_entries(file, entries);
+    return entries;
+  }
+  for (const std::string& name : list_directory(data_dir).value_or(Names())) {
+    std::vector<AuditEntry> all = entries;
+    if (!name.starts_with(aside) || !read_entries(data_dir / name, all) || !write_entries(file, all))
+      continue;
+    entries = std::move(all);
+    (void)remove_file(data_dir / name);
+  }
+  return entries;
+}
+
 }  // namespace
 
 AuditOutbox::AuditOutbox(Node& node, const Path& data_dir, std::function<Credentials()> credentials)
-    : node_(node), file_(data_dir / kFileName), credentials_(std::move(credentials)) {
-  if (std::vector<AuditEntry> left = read_entries(file_); !left.empty())
+    : node_(node),
+      file_(data_dir / kFileName),
+      credentials_(std::move(credentials)),
+      keeper_([this](std::vector<AuditEntry> entries) { keep({std::move(entries), true}); }) {
+  if (std::vector<AuditEntry> left = entries_left_in(data_dir); !left.empty())
     parcels_.push_back({std::move(left), true});
   task_ = start_task("audit-outbox", [this](const std::stop_token& stop) { work(stop); });
+  node_.audit_keeper().offer(keeper_);
 }
 
 Result<> AuditOutbox::leave_in(const Path& data_dir, const AuditEntry& command) {
-  std::vector<AuditEntry> entries = read_entries(data_dir / kFileName);
+  std::vector<AuditEntry> entries = entries_left_in(data_dir);
   entries.push_back(command);
   return write_entries(data_dir / kFileName, entries);
+}
+
+// There is no limit: past one, a command would have to act unrecorded, or a sick shard could not be mended.
+AuditOutbox::Parcel& AuditOutbox::keep(Parcel parcel) {
+  MutexLock lock(mutex_);
+  Parcel& kept = parcels_.emplace_back(std::move(parcel));
+  const std::uint64_t edit = ++edits_;
+  changed_.notify_all();
+  for (const Instant deadline = now() + kStorePatience; stored_edits_ < edit && now() < deadline;)
+    changed_.wait_until(lock, deadline);
+  return kept;
 }
 
 Result<Json> AuditOutbox::record(AuditEntry command, std::vector<AuditEntry> endangered,
                                  const std::function<Result<Json>()>& run) {
   endangered.push_back(std::move(command));
-  Parcel* parcel = nullptr;
-  {
-    MutexLock lock(mutex_);
-    if (parcels_.size() < kMostParcels) parcel = &parcels_.emplace_back(std::move(endangered));
-    const std::uint64_t edit = ++edits_;
-    changed_.notify_all();
-    for (const Instant deadline = now() + kStorePatience; stored_edits_ < edit && now() < deadline;)
-      changed_.wait_until(lock, deadline);
-  }
-  if (parcel == nullptr) {
-    report_error("audit.outbox_full",
-                 "no primary takes the audit trail's entries, so only this log has the command");
-    return run();
-  }
+  Parcel& parcel = keep({std::move(endangered)});
   Result<Json> outcome;
   try {
     outcome = run();
@@ -78,8 +104,8 @@ Result<Json> AuditOutbox::record(AuditEntry command, std::vector<AuditEntry> end
     outcome = fail(ErrorCode::kInvalid, "malformed arguments: {}", error.what());
   }
   const MutexLock lock(mutex_);
-  if (!outcome) parcel->entries.back().text += " (failed)";
-  parcel->is_ready = true;
+  if (!outcome) parcel.entries.back().text += " (failed)";
+  parcel.is_ready = true;
   ++edits_;
   changed_.notify_all();
   return outcome;
@@ -149,9 +175,16 @@ Result<> AuditOutbox::deliver(std::span<const AuditEntry> entries, const std::st
     return node_.with_sql(
         [&](sql::Engine& engine) { return engine.add_to_audit_trail(entries, kSavePatience); });
   }
-  for (const AuditEntry& entry : entries)
-    TRY(call(primary->admin, credentials_(), "audit.add", {{"entry", to_base64(entry.encode())}},
-             {.stop = stop}));
+  while (!entries.empty()) {
+    Json batch = Json::array();
+    for (std::size_t bytes = 0; !entries.empty(); entries = entries.subspan(1)) {
+      const Bytes encoded = entries.front().encode();
+      bytes += encoded.size();
+      if (bytes > kMostBytesACall && !batch.empty()) break;
+      batch.push_back(to_base64(encoded));
+    }
+    TRY(call(primary->admin, credentials_(), "audit.add", {{"entries", batch}}, {.stop = stop}));
+  }
   return {};
 }
 

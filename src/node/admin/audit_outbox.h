@@ -17,6 +17,9 @@ class AuditOutbox {
  public:
   // `credentials` gives those with which to call another node.
   AuditOutbox(Node& node, const Path& data_dir, std::function<Credentials()> credentials);
+  AuditOutbox(const AuditOutbox&) = delete;
+  AuditOutbox& operator=(const AuditOutbox&) = delete;
+  ~AuditOutbox() { node_.audit_keeper().withdraw(); }
 
   // Keeps the command, runs it, and only then lets it go on: the command may change the primary, or undo its
   // newest writes. The entries that it `endangers` so go with it. A command that was cut short by a crash
@@ -34,6 +37,7 @@ class AuditOutbox {
     bool is_ready = false;
   };
 
+  Parcel& keep(Parcel parcel);
   void work(const std::stop_token& stop);
   void store();
   bool deliver_ready(const std::stop_token& stop);  // False if some are left.
@@ -42,6 +46,7 @@ class AuditOutbox {
   Node& node_;
   const Path file_;
   const std::function<Credentials()> credentials_;
+  AuditKeeper keeper_;
   mutable Mutex mutex_;
   CondVar changed_;
   std::list<Parcel> parcels_ GUARDED_BY(mutex_);  // Only the task removes any, and only a ready one.

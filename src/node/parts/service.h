@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "node/common/audit_keeper.h"
 #include "node/parts/instance.h"
 #include "node/parts/links.h"
 #include "node/parts/repairs.h"
@@ -22,6 +23,7 @@ class Service {
   Lender<Instance> replaying;  // While it is open; for its figures alone.
   Lender<Instance> serving;    // While clients are let in.
   Lender<Leader> leader;       // While this node is the recorded primary.
+  Lender<AuditKeeper> audit_keeper;
 
   [[nodiscard]] Instance* instance() const { return instance_.get(); }
   // Does nothing if it is open.

@@ -1,5 +1,6 @@
 #include "node/roles/write_stop.h"
 
+#include "base/logging.h"
 #include "node/roles/leader.h"
 #include "runtime/backoff.h"
 #include "runtime/fault.h"
@@ -17,6 +18,15 @@ bool prepares_rollback(Links& links, const std::string& name, const std::stop_to
   if (member == nullptr) return false;
   const auto report = links.peers->ask(*member, {.patience = links.config.failover_timeout * 3}, stop);
   return report && report->preparing && !(report->vitals.symptom && report->vitals.symptom->hung);
+}
+
+// The asker has not seen the entries that came while it prepared. One may be a day older than its commit.
+void keep_recent_audit_entries(Service& service) {
+  const auto keeper = service.audit_keeper.borrow();
+  if (!keeper || service.instance() == nullptr) return;
+  auto entries = service.instance()->sql().audit_trail(wall_now() - 48h, SIZE_MAX);
+  if (!entries) report_warning("audit.unread", "a rollback may undo entries: {}", entries.error().message);
+  if (entries && !entries->empty()) (*keeper)(*std::move(entries));
 }
 
 // The stop as etcd has it. No rollback begins without it.
@@ -61,6 +71,7 @@ void stop_writes_for(const std::string& asker, Leader& leader, Storage& storage,
   service.drain(reason, now() + kDrainTime);
   service.shut_clients_out(NodeState::kCatchingUp, reason);
   const Lsn acknowledged = storage.log().saved().get();
+  keep_recent_audit_entries(service);
   (void)leader.drain_archive(now() + kArchiveTime, stop);  // The asker checks the archive itself.
 
   const bool is_asker = asker == links.config.name;

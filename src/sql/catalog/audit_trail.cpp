@@ -16,6 +16,7 @@ constexpr char kEntryKey = 'e';  // Then the time.
 constexpr char kRoleKey = 'r';   // Then the oid.
 
 constexpr std::size_t kEntryKeyBytes = 1 + sizeof(std::uint64_t);
+constexpr auto kMostDelay = 10us;  // An entry is a little later if its time was taken.
 
 Bytes key_at(WallTime time) {
   const auto micros = std::chrono::duration_cast<std::chrono::microseconds>(time.time_since_epoch()).count();
@@ -47,8 +48,11 @@ void add_fact_to_trail(txn::Transaction& transaction, const AuditEntry& entry) {
   if (txn::Transaction::is_large(record)) return add_to_trail(transaction, entry);
   transaction.leave_out_of_summaries(kAuditTree);
   // Its key may be taken by another entry, and then stays that one's.
-  must(transaction.put_fact(kAuditTree, key_at(entry.time), record));
-  if (!is_in_trail(transaction, entry)) add_to_trail(transaction, entry);
+  for (WallTime time = entry.time; time <= entry.time + kMostDelay; time += 1us) {
+    must(transaction.put_fact(kAuditTree, key_at(time), record));
+    if (is_in_trail(transaction, entry)) return;
+  }
+  add_to_trail(transaction, entry);
 }
 
 void add_to_trail(txn::Transaction& transaction, const AuditEntry& entry) {
@@ -74,9 +78,8 @@ void read_trail(txn::Transaction& transaction, WallTime since, const std::functi
 
 bool is_in_trail(txn::Transaction& transaction, const AuditEntry& entry) {
   bool found = false;
-  // It is a little later if its time was taken.
   read_trail(transaction, entry.time, [&](const AuditEntry& other) {
-    if (other.time > entry.time + 10us) return false;
+    if (other.time > entry.time + kMostDelay) return false;
     found = std::tie(other.kind, other.author, other.client, other.text) ==
             std::tie(entry.kind, entry.author, entry.client, entry.text);
     return !found;

@@ -124,16 +124,13 @@ void SchemaChange::add_to_audit_trail() {
   constexpr std::size_t kMostTextBytes = 24 * kKiB;
   constexpr std::size_t kMostObjects = 200;
   std::string_view& text = runtime.frame().unaudited_text;
-  if (audited_.empty() || text.empty() || !runtime.services.may_write_new_formats()) return;
-  AuditEntry entry{.time = wall_now(),
-                   .author = runtime.setting("session_authorization").value_or(""),
-                   .role = runtime.user_oid() != runtime.login_oid ? user().name : "",
-                   .client = runtime.client_address,
-                   .text = without_secrets(std::exchange(text, {}))};
-  if (entry.text.size() > kMostTextBytes)
-    entry.text = std::string(clip_to_bytes(entry.text, kMostTextBytes)) + "...";
-  std::ranges::copy(audited_ | std::views::take(kMostObjects), std::back_inserter(entry.objects));
-  add_to_trail(runtime.transaction, entry);
+  if (audited_.empty() || text.empty()) return;
+  std::optional<AuditEntry> entry = runtime.audit_entry(without_secrets(std::exchange(text, {})), {});
+  if (!entry) return;
+  if (entry->text.size() > kMostTextBytes)
+    entry->text = std::string(clip_to_bytes(entry->text, kMostTextBytes)) + "...";
+  std::ranges::copy(audited_ | std::views::take(kMostObjects), std::back_inserter(entry->objects));
+  add_to_trail(runtime.transaction, *entry);
 }
 
 bool SchemaChange::keeps_rights_of(const StoredRole& before) {

@@ -163,6 +163,16 @@ Settings::ChosenRole Runtime::choose_role(std::string_view name) {
   return {chosen->oid, chosen->superuser};
 }
 
+std::optional<AuditEntry> Runtime::audit_entry(std::string text, std::vector<std::string> objects) {
+  if (!services.may_write_new_formats()) return std::nullopt;
+  return AuditEntry{.time = wall_now(),
+                    .author = setting("session_authorization").value_or(""),
+                    .role = user_oid() != login_oid ? role(*latest_catalog()).name : "",
+                    .client = client_address,
+                    .text = std::move(text),
+                    .objects = std::move(objects)};
+}
+
 void Runtime::begin_signing() {
   signs_commits_ = services.may_write_new_formats();
   if (signs_commits_) transaction.set_author(CommitAuthor{login_oid, client_address}.encode());

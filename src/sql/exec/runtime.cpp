@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "sql/catalog/audit_trail.h"
 #include "sql/catalog/given_numbers.h"
 #include "sql/catalog/leaps.h"
 #include "sql/catalog/partitions.h"
@@ -484,6 +485,12 @@ void Runtime::set_value(Oid oid, std::int64_t value, bool called) {
                    "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value, sequence.name,
                    sequence.rules.min, sequence.rules.max);
   }
+  // No rollback undoes it, so its entry is a fact, which the log has first.
+  const auto entry =
+      audit_entry(fmt::format("setval of {} to {}{}", sequence.name, value, called ? "" : ", not yet drawn"),
+                  {sequence.name});
+  if (entry && (temporary_schema == 0 || sequence.schema != temporary_schema))
+    add_fact_to_trail(transaction, *entry);
   txn::LeapGuard guard = guard_of(*latest_view_.catalog, sequence);
   must(transaction.set_sequence(sequence.tree, {value, called},
                                 range_payload(*latest_view_.catalog, sequence), &guard));

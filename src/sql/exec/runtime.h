@@ -7,6 +7,7 @@
 #include <stop_token>
 
 #include "runtime/task.h"
+#include "sql/audit.h"
 #include "sql/catalog/given_numbers.h"
 #include "sql/catalog/namespaces.h"
 #include "sql/catalog/store.h"
@@ -37,6 +38,8 @@ class Programs;
 
 [[nodiscard]] std::shared_ptr<Exchange> make_exchange(const MemoryBudget& budget);
 [[nodiscard]] std::shared_ptr<StatementTotals> make_statement_totals();
+class WrittenRows;
+[[nodiscard]] std::shared_ptr<WrittenRows> make_written_rows();
 class TemporaryRations;
 [[nodiscard]] std::shared_ptr<TemporaryRations> make_temporary_rations();
 // Counts the threads that run statements, from zero.
@@ -58,6 +61,7 @@ struct Services {
   std::shared_ptr<Exchange> exchange = make_exchange(workspace.budget);
   std::shared_ptr<StatementTotals> totals = make_statement_totals();
   std::shared_ptr<StatementTotals> nested_totals = make_statement_totals();  // Of those inside functions.
+  std::shared_ptr<WrittenRows> written_rows = make_written_rows();
   std::shared_ptr<TemporaryRations> temporary_rations = make_temporary_rations();
 
   [[nodiscard]] bool leads() const {
@@ -235,6 +239,8 @@ class Runtime final : public Environment {
   }
   // Whose names and privileges count. The same, except under an ActingRole.
   [[nodiscard]] Oid role_oid() const { return lent_role != 0 ? lent_role : user_oid(); }
+  // For what the session does now. Nothing while the shard keeps no trail.
+  [[nodiscard]] std::optional<AuditEntry> audit_entry(std::string text, std::vector<std::string> objects);
   // Before a commit that has written: it is to name this session's role and client.
   void sign_commits() {
     if (!signs_commits_) [[unlikely]]

@@ -432,6 +432,7 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, Value* a
       must(moves ? transaction().erase(execution_.snapshot, table_.tree, stored, key_)
                  : transaction().update(execution_.snapshot, table_.tree, stored, value_, mode));
   if (outcome != txn::Outcome::kDone) return unless_overtaken(Trigger::kUpdate, outcome);
+  written_.add(RowWrite::kUpdate);
   if (moves) insert_or_fail(table_.indexes[0]);
   notes_.add({action::kUpdate, moves ? key_ : stored.key, moves ? stored.key : ByteView(), value_}, before);
   for (const Index* index : updated_indexes_) {
@@ -453,6 +454,7 @@ txn::Outcome TableWriter::erase(txn::Row& stored, const Value* before, const Val
   const auto moved_to = moved != nullptr ? std::optional(txn::kAnotherTree) : std::nullopt;
   const txn::Outcome outcome = must(transaction().erase(execution_.snapshot, table_.tree, stored, moved_to));
   if (outcome != txn::Outcome::kDone) return unless_overtaken(Trigger::kDelete, outcome);
+  written_.add(RowWrite::kDelete);
   notes_.add({action::kDelete, stored.key}, before);
   arena_.reset();
   for (const Index& index : table_.secondary_indexes())
@@ -558,7 +560,13 @@ void TableWriter::flush(const WriteBuffer::Fallback& redo) {
         if (write.action != txn::BatchWrite::kInsert) deferred_->entries.withdraw(row);
         redo(row, write);
       },
-      [this](std::span<const txn::BatchWrite> written) { notes_.add(written); });
+      [this](std::span<const txn::BatchWrite> written) {
+        notes_.add(written);
+        written_.add(RowWrite::kUpdate,
+                     std::ranges::count(written, txn::BatchWrite::kUpdate, &txn::BatchWrite::action));
+        written_.add(RowWrite::kDelete,
+                     std::ranges::count(written, txn::BatchWrite::kErase, &txn::BatchWrite::action));
+      });
   deferred_->entries.accept();
 }
 

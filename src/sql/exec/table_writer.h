@@ -10,6 +10,7 @@
 #include "sql/exec/row_notes.h"
 #include "sql/exec/triggers.h"
 #include "sql/exec/write_batch.h"
+#include "sql/exec/written_rows.h"
 
 namespace tideline::sql {
 
@@ -110,6 +111,7 @@ class TableWriter {
     if (triggers_) triggers_->after_row(describe(), TableTriggers::Turn::kAfterKeys);
   }
   void report_insertion(const Value* row) {
+    written_.add(RowWrite::kInsert);
     report([&] { return RowChange{.after = row, .key = key_, .kind = RowChange::Kind::kInsert}; });
   }
   void find_affected_indexes(const std::vector<bool>& changed);
@@ -166,6 +168,7 @@ class TableWriter {
   GeneratedValues regenerated_{execution_, table_};  // By updates. An upsert needs both at once.
   RowListeners listeners_;
   RowNotes notes_{execution_, table_};
+  WrittenRows::Counter written_{execution_.runtime().services.written_rows, *execution_.catalog, table_.oid};
 
   Bytes key_;
   Bytes old_key_;

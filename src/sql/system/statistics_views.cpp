@@ -1,30 +1,52 @@
 // The pg_stat views of tables, the database and standbys. A figure that Tideline does not keep is NULL.
+#include "runtime/task.h"
 #include "sql/catalog/roles.h"
 #include "sql/engine.h"
 #include "sql/exec/runtime.h"
+#include "sql/exec/written_rows.h"
 #include "sql/system/sizes.h"
 #include "sql/system/view_builder.h"
 #include "sql/types/log_position.h"
+#include "sql/types/time_zone.h"
 
 namespace tideline::sql {
 namespace {
 
 using enum TypeId;
 
+struct TableFigures {
+  const ListedRelation* table;
+  WriteCounts written;
+};
+
+std::vector<TableFigures> table_figures(const Catalog& catalog, Environment& environment) {
+  std::map<Oid, WriteCounts> written = environment.session().services.written_rows->by_table();
+  std::vector<TableFigures> all;
+  for (const ListedRelation* table : relations_of_kind<'r'>(catalog, environment))
+    all.push_back({table, written[table->oid]});
+  return all;
+}
+
+auto rows_written(RowWrite write) {
+  return [write](const TableFigures& figures) { return figures.written.at(std::to_underlying(write)); };
+}
+
 SystemView table_statistics(Oid oid, std::string_view name) {
-  using R = const ListedRelation*;
-  return ViewBuilder<R>(oid, name, relations_of_kind<'r'>)
-      .column("relid", kOid, &ListedRelation::oid)
+  using R = const TableFigures&;
+  return ViewBuilder<TableFigures>(oid, name, table_figures)
+      .column("relid", kOid, [](R r) { return r.table->oid; })
       .column("schemaname", kName,
-              [](R r, const Reader& reader) { return schema_name(reader.catalog, r->schema); })
-      .column("relname", kName, &ListedRelation::name)
+              [](R r, const Reader& reader) { return schema_name(reader.catalog, r.table->schema); })
+      .column("relname", kName, [](R r) { return r.table->name; })
       .column("n_live_tup", kInt8,
               [](R r, const Reader& reader) {
-                return std::llround(estimate_rows(*r, reader.environment.session()).value_or(0));
+                return std::llround(estimate_rows(*r.table, reader.environment.session()).value_or(0));
               })
-      .columns({"seq_scan", "seq_tup_read", "idx_scan", "idx_tup_fetch", "n_tup_ins", "n_tup_upd",
-                "n_tup_del", "n_tup_hot_upd", "n_dead_tup", "n_mod_since_analyze"},
-               kInt8, Value())
+      .columns({"seq_scan", "seq_tup_read", "idx_scan", "idx_tup_fetch"}, kInt8, Value())
+      .column("n_tup_ins", kInt8, rows_written(RowWrite::kInsert))
+      .column("n_tup_upd", kInt8, rows_written(RowWrite::kUpdate))
+      .column("n_tup_del", kInt8, rows_written(RowWrite::kDelete))
+      .columns({"n_tup_hot_upd", "n_dead_tup", "n_mod_since_analyze"}, kInt8, Value())
       .columns({"last_vacuum", "last_autovacuum", "last_analyze", "last_autoanalyze"}, kTimestampTz, Value())
       .columns({"vacuum_count", "autovacuum_count", "analyze_count", "autoanalyze_count"}, kInt8, Value())
       .build();
@@ -33,13 +55,19 @@ SystemView table_statistics(Oid oid, std::string_view name) {
 struct NodeFigures {
   std::string database;
   txn::DatabaseStatistics transactions;
-  PageStatistics pages;
+  PageStatistics pages{};
+  std::int64_t since = 0;
 };
 
 std::vector<NodeFigures> node_figures(const Catalog& /*catalog*/, Environment& environment) {
   const Runtime& runtime = environment.session();
   const txn::Database& database = runtime.services.database;
-  return {{runtime.database_name, database.statistics(), database.cache().statistics()}};
+  NodeFigures figures{.database = runtime.database_name,
+                      .transactions = database.statistics(),
+                      .since = timestamp_of(runtime.services.written_rows->since)};
+  run_aside(
+      [&] { figures.pages = database.cache().statistics(); });  // It asks the disk for the files' sizes.
+  return {figures};
 }
 
 SystemView pg_stat_database() {
@@ -59,7 +87,7 @@ SystemView pg_stat_database() {
                kInt8, Value())
       .column("deadlocks", kInt8, [](R r) { return r.transactions.deadlocks; })
       .columns({"blk_read_time", "blk_write_time", "active_time"}, kFloat8, Value())
-      .column("stats_reset", kTimestampTz, Value())
+      .column("stats_reset", kTimestampTz, &NodeFigures::since)
       .build();
 }
 
@@ -72,11 +100,16 @@ SystemView pg_stat_database_conflicts() {
       .build();
 }
 
+// With the columns that PostgreSQL had until 16. Exporters of that time ask for them, and fail on a NULL.
 SystemView pg_stat_bgwriter() {
   return ViewBuilder<NodeFigures>(12104, "pg_stat_bgwriter", node_figures)
       .column("buffers_clean", kInt8, [](const NodeFigures& r) { return r.pages.pages_written; })
-      .columns({"maxwritten_clean", "buffers_alloc"}, kInt8, Value())
-      .column("stats_reset", kTimestampTz, Value())
+      .columns({"maxwritten_clean", "buffers_alloc"}, kInt8, 0)
+      .column("stats_reset", kTimestampTz, &NodeFigures::since)
+      .column("checkpoints_timed", kInt8, [](const NodeFigures& r) { return r.pages.checkpoints; })
+      .columns({"checkpoint_write_time", "checkpoint_sync_time"}, kFloat8, Value::real(std::nan("")))
+      .columns({"checkpoints_req", "buffers_checkpoint", "buffers_backend", "buffers_backend_fsync"}, kInt8,
+               0)
       .build();
 }
 
