@@ -41,14 +41,29 @@ Sent earlier, a rollback's own entry would be rolled back. These entries are wri
 
 Operators' tokens are digests in a file, and not roles in the catalog, because `failover` is needed when no node can read the catalog.
 
+No rollback undoes `setval`, so its entry is a fact, logged before the change. A slot may be made through a standby, so its entry goes with the request, and the primary writes both in one commit.
+
+A rollback's leader stops replaying as it prepares, and so misses the entries of that time. It could ask the primary for them, but would need a file of its own to keep them through a crash.
+The primary has one, its outbox. So it puts its last two days of entries there as it stops, and the next primary takes those that it lacks.
+
+The outbox once held at most 10,000 commands, and later ones ran unrecorded. Refusing them would have needed a list of the commands that mend a shard, which is nearly all of them. The limit went instead.
+
+## What EXPLAIN shows
+
+The planner counts index entries with the statement's own values, so a cost told a tenant whether a hidden row had a value. Hiding the costs is not enough, since the choice of an index tells it too.
+Planning every tenant's statement for typical values would have cost them their plans on uneven data. So only `EXPLAIN` does that, and it may show another plan than the one that runs.
+
 ## Measured
 
-A policy `tenant = current_user` adds 5 to 9% to 300,000 lookups by key in a PL/pgSQL loop, on a busy machine. What the audit costs the rate of payments is not measured.
+A policy `tenant = current_user` adds 5 to 9% to 300,000 lookups by key in a PL/pgSQL loop, on a busy machine.
+
+The audit adds 143 to 171 instructions and 12 bytes of log to a payment of 94,700 instructions, which is under 0.2%. Callgrind counted 5,000 payments of seven prepared statements in one session of the engine,
+three times with a scratch build that leaves the author out and three times without. The protocol and replication were not counted, so a node's share is smaller.
 
 Row estimates first used the planner's count, which takes the fuller of two nodes at each level. That was 35% high for rows of mixed lengths, and a thousand times for an index of long keys.
 They are now the mean, over 64 evenly spread paths, of the product of the nodes' sizes.
 
-The generator excuses two differences. PostgreSQL does not check rights for a subquery that it has optimised away, where Tideline refuses.
+The generator excuses two differences. PostgreSQL does not check rights for a barrier view that it has optimised away, where Tideline refuses. A policy beside one that is plainly true was a third, until it needed no rights here either.
 And it overlooks `pg_write_all_data` when a grant gives one of the two rights that an upsert needs, where Tideline allows it.
 That one stays. The role may run both halves by themselves, so nothing leaks, and 0.6.0 allowed it, so a refusal would stop such upserts at the upgrade.
 
