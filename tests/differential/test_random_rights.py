@@ -7,6 +7,7 @@ from rights import CATALOGS, CLEAN_UP, PASSING, ROLES, SCHEMA, USERS, Rights
 from test_differential import SEEDS
 
 FAILURE = "SELECT 1 / 0"
+ONCE_DIFFERENT = (12075, 400560)
 
 
 def has_half_of_an_upsert(postgres, role, upsert):
@@ -93,7 +94,7 @@ def forget(peer):
 def test_random_roles_grants_and_policies(lone_node, postgres):
     servers, tally = (lone_node.conninfo(), postgres), Tally()
     admin = Pair(*servers)
-    for seed in SEEDS:
+    for seed in (*SEEDS, *ONCE_DIFFERENT):
         print("seed", seed)
         try:
             play(random.Random(seed), admin, servers, tally)

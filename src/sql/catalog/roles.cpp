@@ -34,10 +34,13 @@ std::vector<Oid> groups_of(const Catalog& catalog, Oid role, bool GroupGrant::* 
   for (std::size_t next = 0; next < reached.size(); ++next) {
     const StoredRole* member = find_any_role(catalog, reached[next]);
     if (member == nullptr) continue;
+    const auto first_new = std::ssize(reached);
     for (const GroupGrant& grant : member->groups) {
       if ((option == nullptr || grant.*option) && seen.insert(grant.group).second)
         reached.push_back(grant.group);
     }
+    // The order decides in whose name a role grants and revokes. This one is PostgreSQL's.
+    std::sort(reached.begin() + first_new, reached.end());
   }
   return reached;
 }
