@@ -25,11 +25,12 @@ Result<std::uint64_t> occupied_by_pages(const Control& control) {
 
 }  // namespace
 
-std::optional<Lsn> leap_target(const RepairFacts& facts, Lsn members_have, Cache cache) {
+std::optional<Lsn> leap_target(const RepairFacts& facts, Lsn members_have, Leaper leaper) {
   const PrimaryFacts& primary = facts.primary;
   const RepairPlan plan = plan_repair(facts);
-  if (!primary.recorded() || primary.starved || plan.pages != PagesToCopy::kNone || plan.cuts ||
-      facts.state.condition != Condition::kSound || facts.state.lacks_pages() || plan.fork == Lsn())
+  if (!primary.recorded() || (primary.starved && leaper != Leaper::kStuck) ||
+      plan.pages != PagesToCopy::kNone || plan.cuts || facts.state.condition != Condition::kSound ||
+      facts.state.lacks_pages() || plan.fork == Lsn())
     return std::nullopt;
   if (primary.needed_by_others < plan.fork) return std::nullopt;  // Its own log may not go yet (I12).
   // It may come to save writes, so no member may need log from it that it never had. The archive may, since
@@ -38,8 +39,9 @@ std::optional<Lsn> leap_target(const RepairFacts& facts, Lsn members_have, Cache
   const bool archive_keeps_up = members_have.bytes_since(archived) <= archived.bytes_since(plan.fork);
   const Lsn target =
       std::min(primary.saved, std::max(primary.needed_by_others, archive_keeps_up ? members_have : Lsn()));
-  const std::uint64_t least = (fault_point("leap.by_size") ? kLeastLeapBytes : kLeastOverruledBytes) *
-                              (cache == Cache::kOpen ? kTimesMoreWithOpenCache : 1);
+  const bool by_size = leaper != Leaper::kStuck && fault_point("leap.by_size");
+  const std::uint64_t least = (by_size ? kLeastLeapBytes : kLeastOverruledBytes) *
+                              (leaper == Leaper::kRunning ? kTimesMoreWithOpenCache : 1);
   return target.bytes_since(plan.fork) >= least ? std::optional(target) : std::nullopt;
 }
 

@@ -256,8 +256,8 @@ TEST_F(LeapChoice, APrimaryThatWaitsForThisNodeGetsItsFlushFirst) {
 TEST_F(LeapChoice, AnOpenCacheIsGivenUpOnlyAfterALongerAbsence) {
   facts_.primary.archived = facts_.primary.needed_by_others = kEnd + 256 * kMiB;
   EXPECT_EQ(leap_target(facts_, kEnd + 256 * kMiB), kEnd + 256 * kMiB);
-  EXPECT_EQ(leap_target(facts_, kEnd + 256 * kMiB, Cache::kOpen), std::nullopt);
-  EXPECT_EQ(leap_target(facts_, kEnd + 512 * kMiB, Cache::kOpen), kEnd + 512 * kMiB);
+  EXPECT_EQ(leap_target(facts_, kEnd + 256 * kMiB, Leaper::kRunning), std::nullopt);
+  EXPECT_EQ(leap_target(facts_, kEnd + 512 * kMiB, Leaper::kRunning), kEnd + 512 * kMiB);
 }
 
 TEST_F(Leaping, HoweverLongTheAbsenceOnlyThePagesMustFitTheDisk) {

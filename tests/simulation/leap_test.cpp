@@ -478,6 +478,39 @@ TEST(Leap, FarBehindAndAsTheOnlyStandbyItStillSavesWrites) {
   });
 }
 
+TEST(Leap, AsTheOnlyStandbyItLeapsAgainOverLogThatItHasNoRoomFor) {
+  Shape shape = shape_of(3);
+  shape.adjust = [usual = shape.adjust](Config& config) {
+    usual(config);
+    config.edit_memory = 8 * kKiB;
+  };
+  play_script(shape, [](Script& script) {
+    Leap leap(script);
+    leap.lose_the_primary();
+    leap.write_meanwhile();
+    leap.return_with_a_gap();
+    Script::power_off(leap.old);
+    leap.write_meanwhile();
+    for (char filler = 'a'; filler < 'm'; ++filler)
+      script.sql(fmt::format("UPDATE stock SET filler = repeat('{}', 700)", filler));
+    script.await_archive();
+    Host& other = leap.whole_standby();
+    Script::power_off(other);
+    (void)Script::try_sql(script.shard.primary(), "UPDATE stock SET amount = -amount", 5s);
+    simulated::Disk& disk = leap.old.disk();
+    disk.capacity = disk.volume.used_bytes() + 24 * kMiB;
+    leap.held = false;
+    script.start(leap.old);
+    script.await("n1 saves a write", [&] {
+      return Script::try_sql(script.shard.primary(), "INSERT INTO papers VALUES ('saved by n1')").has_value();
+    });
+    disk.capacity = simulated::Disk().capacity;
+    script.start(other);
+    leap.check_the_end();
+    end_run();
+  });
+}
+
 TEST(Leap, WritesThatOnlyItSavedOutliveThePrimarysDisk) {
   play_leap(3, [](Leap& leap) {
     Host& primary = leap.script.await_primary();

@@ -26,6 +26,7 @@ class Repairs {
   std::atomic<ResyncCause> resync_wanted = ResyncCause::kNone;
   // A new request compares every page, since those that an earlier one did may have been damaged since.
   std::atomic<bool> resync_is_new = false;
+  std::atomic<bool> is_stuck = false;  // See Leaper::kStuck. The next turn takes it up.
   CopyProgress copy_progress;
   std::atomic<std::uint64_t> mendings = 0;
 

@@ -67,7 +67,8 @@ class Follower {
         ended, [this, redo = at_start.state.redo] { return limits_.report(redo); },
         [this, own_end = node_.storage.log().end()] { return limits_.horizon(own_end); },
         std::bind_front(&StreamLimits::disk_limit, &limits_, at_start.state.redo,
-                        link_.primary().history.entries().back().start, at_start.state.gap_from.has_value()));
+                        link_.primary().history.entries().back().start, at_start.state.gap_from.has_value(),
+                        ended.source()));
     if (outcome) outcome = or_give_up(node_.service, node_.service.open_instance());
     parting_.streamed = outcome.has_value();
     if (outcome && std::exchange(cache_is_cold_, false) && worth_surveying(at_start))

@@ -50,7 +50,10 @@ Result<std::vector<NodeReport>> find_successors(const FollowingNode& node, const
 
 // Gives the standbys that could lead.
 Result<std::vector<NodeReport>> require_fit_to_leap(const FollowingNode& node, const LeaderLink& link,
-                                                    Lsn target) {
+                                                    Lsn target, bool is_stuck) {
+  TRY(node.storage.await_flush(node.config.failover_timeout));
+  // With its gap it could not lead anyway, and its pages can wait for room.
+  if (is_stuck) return std::vector<NodeReport>();
   if (node.links.records.known()->level < FeatureLevel::kRelease7 || needs_vetting(node.storage))
     return fail(ErrorCode::kUnsupported, "the upgrade has not finished");
   const ReservedDisk disk = TRY(tightest_disk(node.config.data_dir, LogOptions().reserve_bytes));
@@ -61,7 +64,6 @@ Result<std::vector<NodeReport>> require_fit_to_leap(const FollowingNode& node, c
   };
   TRY(require_room_to_leap(node.storage.control(), target,
                            disk.free_bytes - std::min(disk.free_bytes, disk.reserve_bytes), primarys_pages));
-  TRY(node.storage.await_flush(node.config.failover_timeout));
   return find_successors(node, link);
 }
 
@@ -109,17 +111,20 @@ void fill_with_edits(const FollowingNode& node, PageCache& cache, std::span<cons
 
 Result<std::shared_ptr<MissedLog>> leap_if_far_behind(const FollowingNode& node, const LeaderLink& link,
                                                       const RepairChoice& choice) {
-  const Cache cache = node.service.instance() != nullptr ? Cache::kOpen : Cache::kClosed;
+  const bool is_running = node.service.instance() != nullptr;
+  const bool is_stuck = node.repairs.is_stuck.exchange(false) && node.storage.control().state().gap_from;
   const std::optional<Lsn> target =
-      leap_target(choice.facts(), held_by_other_members(node, link.last_report()), cache);
+      leap_target(choice.facts(), held_by_other_members(node, link.last_report()),
+                  is_stuck     ? Leaper::kStuck
+                  : is_running ? Leaper::kRunning
+                               : Leaper::kStarting);
   if (!target || choice.resync_waits()) return nullptr;
-  const Result<std::vector<NodeReport>> successors = require_fit_to_leap(node, link, *target);
+  const Result<std::vector<NodeReport>> successors = require_fit_to_leap(node, link, *target, is_stuck);
   if (!successors) {
     report_info("catch_up.chosen", "it catches up before it serves, since {}", successors.error().message);
     return nullptr;
   }
-  if (cache == Cache::kOpen)
-    node.service.close_instance(NodeState::kCatchingUp, "skipping the log that it missed");
+  if (is_running) node.service.close_instance(NodeState::kCatchingUp, "skipping the log that it missed");
   const Lsn redo = node.storage.control().state().redo;
   std::shared_ptr<MissedLog> missed =
       reserve_at(node, source_of_missed_log(node, link, *successors), *target);

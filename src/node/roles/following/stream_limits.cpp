@@ -33,7 +33,7 @@ Lsn StreamLimits::horizon(Lsn own_end) const {
 // Replay needs room for new pages before any log can go. So missed log must not take the disk ahead of it.
 // Nor may it leave a crash more than `redo_distance` to replay. Once the node serves, flow control sees to
 // that.
-Lsn StreamLimits::disk_limit(Lsn redo, Lsn timeline_start, bool has_gap) {
+Lsn StreamLimits::disk_limit(Lsn redo, Lsn timeline_start, bool has_gap, const std::stop_source& stream) {
   const Lsn saved = link_.heard_saved();
   if (node_.storage.log().end() >= saved) return Lsn::max();  // Replay may be waiting for this flush.
   if (saved <= timeline_start) return Lsn::max();  // So may the election, and no log goes before that ends.
@@ -41,7 +41,11 @@ Lsn StreamLimits::disk_limit(Lsn redo, Lsn timeline_start, bool has_gap) {
   const Lsn replayed = instance ? instance->replayer().replayed().get() : redo;
   const std::uint64_t room = node_.storage.log().disk_room().for_writes.bytes_since(replayed);
   // With a gap, replay may wait for a page that leaves the primary only after this node's flush.
-  if (has_gap && both_stand_still(saved, replayed) && saved <= replayed + room) return Lsn::max();
+  if (has_gap && both_stand_still(saved, replayed)) {
+    if (saved <= replayed + room) return Lsn::max();
+    node_.repairs.is_stuck = true;
+    stream.request_stop();
+  }
   if (instance) redo = ReplayTarget(instance->cache()).redo();
   const Lsn recoverable = admission_.serving() ? Lsn::max() : redo + node_.config.redo_distance;
   return std::max(std::min(replayed + room / kRoomForEachUnreplayedByte, recoverable),

@@ -16,7 +16,8 @@ class StreamLimits {
   // `redo` is the redo pointer when the stream began. It stands in while the cache is closed.
   [[nodiscard]] StandbyReport report(Lsn redo);
   [[nodiscard]] Lsn horizon(Lsn own_end) const;
-  [[nodiscard]] Lsn disk_limit(Lsn redo, Lsn timeline_start, bool has_gap);
+  // It ends the `stream` of a node that only another leap can help.
+  [[nodiscard]] Lsn disk_limit(Lsn redo, Lsn timeline_start, bool has_gap, const std::stop_source& stream);
 
  private:
   [[nodiscard]] bool both_stand_still(Lsn saved, Lsn replayed);
