@@ -109,6 +109,7 @@ Result<File> File::open(const Path& path, OpenMode mode) {
     if (file.descriptor_ < 0) return -1;
     // A file system without direct I/O refuses this, and the file stays cached.
     file.direct_ = mode.direct && calls().bypass_cache(file.descriptor_);
+    if (file.direct_ && (flags & O_RDWR) == 0) file.read_alignment_ = calls().sector_bytes(file.descriptor_);
     file.device_ = &calls().device_of(file.descriptor_);
     return 0;
   }));
@@ -119,6 +120,7 @@ File::File(File&& other) noexcept
     : descriptor_(std::exchange(other.descriptor_, -1)),
       direct_(other.direct_),
       urgency_(other.urgency_),
+      read_alignment_(other.read_alignment_),
       device_(other.device_),
       path_(std::move(other.path_)) {}
 
@@ -126,6 +128,7 @@ File& File::operator=(File&& other) noexcept {
   std::swap(descriptor_, other.descriptor_);
   std::swap(direct_, other.direct_);
   std::swap(urgency_, other.urgency_);
+  std::swap(read_alignment_, other.read_alignment_);
   std::swap(device_, other.device_);
   std::swap(path_, other.path_);
   return *this;

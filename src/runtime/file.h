@@ -72,6 +72,8 @@ class File {
 
   [[nodiscard]] int descriptor() const { return descriptor_; }
   [[nodiscard]] bool direct() const { return direct_; }
+  // A file that is only read may allow less than kDirectAlignment.
+  [[nodiscard]] std::size_t read_alignment() const { return read_alignment_; }
   [[nodiscard]] Device& device() const { return *device_; }
   // Of a transfer by the calling task.
   [[nodiscard]] Urgency urgency_of(std::size_t bytes) const;
@@ -81,6 +83,7 @@ class File {
   int descriptor_ = -1;
   bool direct_ = false;
   Urgency urgency_ = Urgency::kBulk;
+  std::uint16_t read_alignment_ = kDirectAlignment;
   Device* device_ = nullptr;
   Path path_;
 };

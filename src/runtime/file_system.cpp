@@ -37,6 +37,13 @@ class NativeFileSystem final : public FileSystem {
   }
   void close(int file) override { ::close(file); }
   bool bypass_cache(int file) override { return fcntl(file, F_SETFL, O_DIRECT) == 0; }
+  std::size_t sector_bytes(int file) override {
+    struct statx facts{};
+    const bool known = statx(file, "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts) == 0 &&
+                       (facts.stx_mask & STATX_DIOALIGN) != 0 && facts.stx_dio_offset_align != 0;
+    const std::size_t bytes = std::max(facts.stx_dio_offset_align, facts.stx_dio_mem_align);
+    return known && kDirectAlignment % bytes == 0 ? bytes : kDirectAlignment;
+  }
   Device& device_of(int file) override { return Device::of_file(file); }
   ssize_t read(int file, ByteSpan into) override { return ::read(file, into.data(), into.size()); }
   ssize_t pread(int file, ByteSpan into, std::uint64_t offset) override {

@@ -17,6 +17,8 @@ class FileSystem {
   virtual int open(const Path& path, int flags) = 0;
   virtual void close(int file) = 0;
   virtual bool bypass_cache(int file) = 0;
+  // What the offsets, sizes and addresses of its direct reads must be multiples of.
+  virtual std::size_t sector_bytes(int file) = 0;
   virtual Device& device_of(int file) = 0;
   virtual ssize_t read(int file, ByteSpan into) = 0;
   virtual ssize_t pread(int file, ByteSpan into, std::uint64_t offset) = 0;

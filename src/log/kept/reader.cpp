@@ -12,37 +12,18 @@ namespace {
 
 constexpr std::size_t kBatchRecords = 128;
 // Reading across such a gap costs a disk less than another transfer.
-constexpr std::uint64_t kGapBytes = 8 * kKiB;
+constexpr std::uint64_t kGapBytes = 4 * kKiB;
 constexpr std::uint64_t kMostTransferBytes = 256 * kKiB;
 
 // The bytes of some pieces. Neighbours share a transfer.
 class PieceBuffer {
  public:
+  // Whole blocks would make a record half as large again. But bad sectors are found by the block.
   Result<> read(std::span<const KeptReader::Piece> pieces) {
-    std::vector<Transfer> transfers;
-    std::vector<iovec> parts;
-    std::size_t total = 0;
-    for (const KeptReader::Piece& piece : pieces) {
-      const std::uint64_t first = piece.offset / kDirectAlignment * kDirectAlignment;
-      if (transfers.empty() || transfers.back().file != piece.file.get() || first < transfers.back().offset ||
-          first > transfers.back().offset + std::min(parts.back().iov_len + kGapBytes, kMostTransferBytes)) {
-        transfers.push_back({piece.file.get(), first, {}});
-        parts.push_back({});
-      }
-      std::size_t& length = parts.back().iov_len;
-      const std::size_t begins = total - length;
-      const std::size_t within = piece.offset - transfers.back().offset;
-      length = std::max(length, round_up_to_block(within + piece.size));
-      total = begins + length;
-      places_.push_back(begins + within);
-    }
-    blocks_ = std::make_unique_for_overwrite<Block[]>(total / sizeof(Block));  // NOLINT(*-c-arrays)
-    for (std::size_t index = 0, at = 0; index < parts.size(); at += parts[index++].iov_len) {
-      parts[index].iov_base = data() + at;
-      transfers[index].parts = {&parts[index], 1};
-    }
-    if (read_all(transfers)) return {};
-    for (const auto& [file, offset, part] : transfers) {
+    std::size_t unit = 1;
+    for (const KeptReader::Piece& piece : pieces) unit = std::max(unit, piece.file->read_alignment());
+    if (read_all(lay_out(pieces, unit))) return {};
+    for (const auto& [file, offset, part] : lay_out(pieces, kDirectAlignment)) {
       const ByteSpan into(static_cast<char*>(part[0].iov_base), part[0].iov_len);
       std::ranges::fill(into.subspan(TRY(read_past_bad_blocks(*file, offset, into))), 0);
     }
@@ -51,12 +32,40 @@ class PieceBuffer {
   [[nodiscard]] const char* piece(std::size_t index) const { return data() + places_[index]; }
 
  private:
+  std::vector<Transfer> lay_out(std::span<const KeptReader::Piece> pieces, std::size_t unit) {
+    std::vector<Transfer> transfers;
+    parts_.clear();
+    places_.clear();
+    std::size_t total = 0;
+    for (const KeptReader::Piece& piece : pieces) {
+      const std::uint64_t first = piece.offset / unit * unit;
+      if (transfers.empty() || transfers.back().file != piece.file.get() || first < transfers.back().offset ||
+          first > transfers.back().offset + std::min(parts_.back().iov_len + kGapBytes, kMostTransferBytes)) {
+        transfers.push_back({piece.file.get(), first, {}});
+        parts_.push_back({});
+      }
+      std::size_t& length = parts_.back().iov_len;
+      const std::size_t begins = total - length;
+      const std::size_t within = piece.offset - transfers.back().offset;
+      length = std::max(length, (within + piece.size + unit - 1) / unit * unit);
+      total = begins + length;
+      places_.push_back(begins + within);
+    }
+    blocks_ = std::make_unique_for_overwrite<Block[]>(total / sizeof(Block) + 1);  // NOLINT(*-c-arrays)
+    for (std::size_t index = 0, at = 0; index < parts_.size(); at += parts_[index++].iov_len) {
+      parts_[index].iov_base = data() + at;
+      transfers[index].parts = {&parts_[index], 1};
+    }
+    return transfers;
+  }
+
   struct alignas(kDirectAlignment) Block {
     std::array<char, kDirectAlignment> bytes;
   };
   [[nodiscard]] char* data() const { return reinterpret_cast<char*>(blocks_.get()); }
 
   std::unique_ptr<Block[]> blocks_;  // NOLINT(*-c-arrays)
+  std::vector<iovec> parts_;
   std::vector<std::size_t> places_;
 };
 

@@ -17,6 +17,8 @@ int refuse(int number) {
   return -1;
 }
 
+constexpr std::size_t kLeastReadBytes = 512;
+
 class Disks final : public FileSystem {
  public:
   explicit Disks(Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -47,6 +49,7 @@ class Disks final : public FileSystem {
     release(file);
   }
   bool bypass_cache(int file) override { return files_.at(file).direct = true; }
+  std::size_t sector_bytes(int /*file*/) override { return kLeastReadBytes; }
   Device& device_of(int file) override { return *files_.at(file).mount->device; }
 
   ssize_t read(int file, ByteSpan into) override {
@@ -228,18 +231,18 @@ class Disks final : public FileSystem {
     return reach(*open.mount);
   }
 
-  static bool aligned(const Open& open, ByteView memory, std::uint64_t offset) {
+  static bool aligned(const Open& open, ByteView memory, std::uint64_t offset, std::size_t unit) {
     const auto address = reinterpret_cast<std::uintptr_t>(memory.data());
-    return !open.direct || memory.empty() || (address | memory.size() | offset) % kDirectAlignment == 0;
+    return !open.direct || memory.empty() || (address | memory.size() | offset) % unit == 0;
   }
   static ssize_t read_now(const Open& open, ByteSpan into, std::uint64_t offset) {
-    if (!aligned(open, view_of(into), offset)) return refuse(EINVAL);
+    if (!aligned(open, view_of(into), offset, kLeastReadBytes)) return refuse(EINVAL);
     if (open.entry->folder) return refuse(EISDIR);
     return static_cast<ssize_t>(open.entry->contents.read(offset, into));
   }
   static ssize_t write_now(const Open& open, ByteView bytes, std::uint64_t offset) {
     if (!open.writable) return refuse(EBADF);
-    if (!aligned(open, bytes, offset)) return refuse(EINVAL);
+    if (!aligned(open, bytes, offset, kDirectAlignment)) return refuse(EINVAL);
     if (!has_room(open, offset + bytes.size())) return refuse(ENOSPC);
     open.disk->volume.write(*open.entry, offset, bytes);
     return std::ssize(bytes);
