@@ -537,10 +537,12 @@ Result<> PositionFile::store_all() {
   return {};
 }
 
-// A pass then stores 128 bytes of versions for each change, and at 2 TB, where the cap keeps opening quick, 2
+// A pass then stores 32 bytes of versions for each change, and at 2 TB, where the cap keeps opening quick, 2
 // KiB.
 std::uint64_t PositionFile::journal_room() const {
-  return std::clamp<std::uint64_t>(page_count_, 8 * kKiB, 16 * kMiB);
+  constexpr std::uint64_t kFewPages = 1 << 16;  // A whole pass over these is cheap.
+  const std::uint64_t pages = page_count_;
+  return std::clamp(pages + 3 * (pages - std::min(pages, kFewPages)), 8 * kKiB, 16 * kMiB);
 }
 
 // The pass keeps step with the newer generation, so it has made the older one needless when that is full.
