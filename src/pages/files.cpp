@@ -317,10 +317,10 @@ Result<> PageFiles::grow(std::uint64_t page_count, Growth growth) {
   const std::lock_guard lock(grow_mutex_);
   while (page_count_ < page_count) {
     const std::uint64_t index = page_count_ / kSegmentPages;
-    const bool sparse = growth == Growth::kSparse;
-    const std::uint64_t goal =
-        std::min(sparse ? page_count : with_slack(page_count, TRY(disk_space(folder_)).total_bytes),
-                 (index + 1) * kSegmentPages);
+    const bool sparse = growth != Growth::kAllocated;
+    const std::uint64_t goal = std::min(
+        growth == Growth::kSparse ? page_count : with_slack(page_count, TRY(disk_space(folder_)).total_bytes),
+        (index + 1) * kSegmentPages);
     TRY(fault_point("pages.grow"));
     TRY(positions_->grow(goal));
     if (!segments_[index]) {
@@ -336,6 +336,7 @@ Result<> PageFiles::grow(std::uint64_t page_count, Growth growth) {
     const std::uint64_t bytes = (goal - page_count_) * kPageBytes;
     TRY(sparse ? segment.file.truncate(offset + bytes) : segment.file.allocate(offset, bytes));
     segment.unsynced = true;
+    note_growth({PageId{page_count_.load()}, goal - page_count_}, sparse);
     page_count_ = goal;
   }
   return {};

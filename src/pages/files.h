@@ -43,8 +43,8 @@ class PageFiles {
   [[nodiscard]] Result<> read_as_stored(std::span<const PageBuffer> pages);
   // Vacant and blank pages become holes.
   [[nodiscard]] Result<> write(std::span<const PageBuffer> pages);
-  // Takes disk space for all pages below `page_count`, unless they are absent.
-  enum class Growth : bool { kAllocated, kSparse };
+  // Takes disk space for all pages below `page_count`, unless they are absent or will be logged.
+  enum class Growth : std::uint8_t { kAllocated, kSparse, kSparseWithSlack };
   [[nodiscard]] Result<> grow(std::uint64_t page_count, Growth growth = Growth::kAllocated);
   // In place of a write, for a page that was read and is right as it is stored.
   [[nodiscard]] Result<> affirm(PageId page, Lsn position);
@@ -71,6 +71,8 @@ class PageFiles {
   [[nodiscard]] AbsentPages* absent() const { return lacks_pages_ ? absent_.get() : nullptr; }
   void note_whole() { lacks_pages_ = false; }
 
+  // There must be a page.
+  [[nodiscard]] Device& device() const { return segments_.front()->file.device(); }
   [[nodiscard]] PositionFile& positions() { return *positions_; }
   [[nodiscard]] std::uint64_t page_count() const { return page_count_.load(); }
   [[nodiscard]] std::uint64_t file_count() const {
@@ -89,6 +91,7 @@ class PageFiles {
     File file;
     std::atomic<bool> unsynced = true;  // A flag, not a queue, so it cannot fill (I5).
     // A bit for each page that is known to have disk space, and may come to need none.
+    // Of the blank pages that this run has added, no other has any.
     std::array<std::atomic<std::uint64_t>, kSegmentPages / 64> spare{};
     bool surveyed = false;  // For others that have. Only choose_spare_places() uses it.
   };
@@ -106,8 +109,10 @@ class PageFiles {
   Result<bool> punch(PageRange range);
   Result<bool> store_as_hole(std::span<const PageBuffer> run);
   Result<> refill(PageId page, std::uint64_t stretch_pages);
-  Result<> take_places(PageRange range) const;  // In one file.
-  bool set_spare(PageId page, bool spare);      // Gives what it was.
+  Result<> take_places(PageRange range) const;     // In one file.
+  bool set_spare(PageId page, bool spare);         // Gives what it was.
+  void note_growth(PageRange added, bool sparse);  // In one file.
+  [[nodiscard]] bool is_new_and_blank(PageId page, const PageVersion& version) const;
   // Keeps give_back_places() from those that are logged, and gives whether any is.
   bool promise_places(std::span<const PageBuffer> pages);
   void forget_kept_promises();

@@ -23,6 +23,23 @@ bool PageFiles::set_spare(PageId page, bool spare) {
   return (before & bit) != 0;
 }
 
+// By the word, since a restore adds terabytes at once.
+void PageFiles::note_growth(PageRange added, bool sparse) {
+  for (std::uint64_t page = number_of(added.first), end = page + added.count; page < end;) {
+    if (page % 64 != 0 || page + 64 > end) {
+      set_spare(PageId{page++}, !sparse);
+      continue;
+    }
+    segment_of(added.first).spare[page % kSegmentPages / 64] = sparse ? 0 : ~std::uint64_t{0};
+    page += 64;
+  }
+  refilled_.erase(number_of(added.first) / kRefillPages);
+}
+
+bool PageFiles::is_new_and_blank(PageId page, const PageVersion& version) const {
+  return version.position == Lsn() && number_of(page) >= page_count_at_open_;
+}
+
 Result<bool> PageFiles::punch(PageRange range) {
   Segment& segment = segment_of(range.first);
   const auto punched =
@@ -49,7 +66,7 @@ Result<> PageFiles::refill(PageId page, std::uint64_t stretch_pages) {
   TRY(positions_->read(first, versions));
   TRY(take_places({first, versions.size()}));
   for (std::size_t i = 0; i < versions.size(); ++i) {
-    if (versions[i].logged || versions[i].hole) set_spare(first + i, true);
+    if (versions[i].logged || versions[i].hole || versions[i].position == Lsn()) set_spare(first + i, true);
   }
   return {};
 }
@@ -62,7 +79,8 @@ Result<> PageFiles::take_places(PageRange range) const {
 // No version tells whether a blank page is a hole. But only a repair makes it one, while no cache is open.
 bool PageFiles::may_lack_place(PageId page, const PageVersion& version) const {
   return version.hole || version.logged || number_of(page) >= page_count_ ||
-         (version.position == Lsn() && number_of(page) < page_count_at_open_) ||
+         (version.position == Lsn() && (number_of(page) < page_count_at_open_ ||
+                                        !segment_of(page).is_spare(number_of(page) % kSegmentPages))) ||
          (lacks_pages_ && absent_->is_absent(page, version));
 }
 
@@ -74,6 +92,8 @@ Result<> PageFiles::take_room(PageId page) {
   if (version.logged) {
     if (!set_spare(page, false)) TRY(refill(page, kLoggedRefillPages));
     promised_[page] = version.position;
+  } else if (is_new_and_blank(page, version) && !lacks_pages_) {
+    TRY(refill(page, kLoggedRefillPages));  // Its neighbours are likely to be logged.
   } else if (!refilled_.contains(number_of(page) / kRefillPages)) {
     TRY(refill(page, kRefillPages));
     refilled_.insert(number_of(page) / kRefillPages);
@@ -82,9 +102,9 @@ Result<> PageFiles::take_room(PageId page) {
 }
 
 Result<> PageFiles::expect_logged(PageId page) {
-  TRY(grow(number_of(page) + 1));
+  TRY(grow(number_of(page) + 1, Growth::kSparseWithSlack));
   const PageVersion version = TRY(version_of(page));
-  if (!version.hole && !version.logged) set_spare(page, true);
+  if (!version.hole && !version.logged && !is_new_and_blank(page, version)) set_spare(page, true);
   return {};
 }
 

@@ -232,6 +232,19 @@ TEST_F(Logged, PlacesOfOlderCopiesAreGivenBack) {
   EXPECT_EQ(contents(), expected);
 }
 
+TEST_F(Logged, NewValuesTakeNoPlacesButAPageAmongThemDoes) {
+  const std::uint64_t before = files_of(node_).occupied_bytes();
+  fill('a');
+  EXPECT_EQ(files_of(node_).occupied_bytes(), before);
+  const PageId next{kAll.count};
+  put(next, value_of(0, 'a'));
+  ASSERT_GT(files_of(node_).page_count(), number_of(next) + 40);
+  ASSERT_TRUE(files_of(node_).may_lack_place(next + 40, {}));
+  (void)must(node_.cache->pin_new(next + 40));
+  EXPECT_GE(files_of(node_).occupied_bytes(), before + kPageBytes);
+  EXPECT_FALSE(files_of(node_).may_lack_place(next + 40, {}));
+}
+
 TEST_F(Logged, APlaceThatIsBeingWrittenIsNotGivenBack) {
   fill('a');
   checkpoint(node_);
