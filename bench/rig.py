@@ -122,6 +122,7 @@ class OneDisk(Rig):
         """The last load checks its own payments meanwhile."""
         self.screen.step("Checking every node's books, and comparing their pages")
         self.result["room_gb"] = round(tools.bytes_in_files(self.data_dir(self.disk_node or "n1")) / 1e9, 1)
+        self.result["room_gib_by_kind"] = one_machine.gib_in_files(self.data_dir(self.disk_node or "n1"))
         self.ended = time.time()
         with ThreadPoolExecutor() as pool:
             stopped, account = pool.submit(self.loads[-1].stop), pool.submit(self.account)

@@ -69,4 +69,6 @@ def lines(result: Result, checks: tuple[str, ...]) -> Iterator[str]:
         for cause, cost in result.get("accounts", {}).get(name, {}).items():
             if cost["kb"] >= 0.05 or cost["transfers"] >= 0.005:
                 yield f"    {cause} {pairs(cost)}"
+    if "room_gib_by_kind" in result:
+        yield f"room, GiB: {pairs(result['room_gib_by_kind'])}"
     yield last_line(result, checks)
