@@ -81,6 +81,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Collecting after a rejoin](collecting-after-rejoin.md) | To leave the disk to the missed log; what made the spikes of p99 |
 | [Cheaper collecting](cheaper-collecting.md) | The roofline of copying; a parity in place of reading packs back; which files first |
 | [Sharing a disk that has spells](disk-spells.md) | Why the rate swings; a share for the merger, and bad spells for the log |
+| [Spare time](spare-time.md) | That bad spells limit writes; borrowing room before payers wait |
 | [Slow spells](slow-spells.md) | That the collector sits out a disk's slow spell |
 | [Stalls](stalls.md) | To free old log slowly |
 | [Disk space](disk-space.md) | What a full disk refuses, and holes for free pages |

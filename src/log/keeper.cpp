@@ -194,7 +194,8 @@ Result<bool> LogKeeper::step() {
   if (!collector_ && start() > Lsn()) {
     collector_.emplace(control_.kept(), segments_.bin(), options_,
                        Collector::Load{.bytes_per_second = [this] { return peak_bytes_ / kRateSeconds; },
-                                       .segment_bytes = [this] { return segment_bytes(); }});
+                                       .segment_bytes = [this] { return segment_bytes(); },
+                                       .flushed = [this] { return flushed_.get(); }});
   }
   TRY(empty_bin(found));
   TRY(record_reach());

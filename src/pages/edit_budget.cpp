@@ -17,6 +17,7 @@ constexpr std::size_t kMostPageCost = 3;
 constexpr std::size_t kSingleWriteFactor = 2;
 // Memory moves only to where it is worth so much more.
 constexpr double kLeastGain = 1.25;
+constexpr double kClearGain = 3;
 // A standby's stubs spare nothing until it leads, but cost it merges all along. So they must promise so many
 // times what they cost.
 constexpr double kLeastGainAfterFailover = 6;
@@ -65,6 +66,11 @@ Urgency EditBudget::urgency(std::size_t memory) const {
   return memory <= at.usual + 2 * third ? Urgency::kCatchingUp : Urgency::kMiss;
 }
 
+bool EditBudget::may_wait(std::size_t memory) const {
+  const Marks at = marks();
+  return role_ == Role::kPrimary && memory <= at.usual + (at.forced - at.usual) / 8 * 5;
+}
+
 // Where groups are sparse, ever shorter chains end in a write as the room runs out, until they leave as fast
 // as they come. Such a write needs no read, and a merge does.
 std::size_t EditBudget::shelving_limit(std::size_t memory) const {
@@ -103,8 +109,8 @@ bool EditBudget::approve(const Merge& merge, std::size_t memory) {
 }
 
 // With M bytes, an edit begins a chain with a chance of about 1 / (1 + kM). So one more byte spares the
-// chains, times the share of the edits that joined one, over M. A write of one page and a read cost alike,
-// and so does a page of a merge.
+// chains, times the share of the edits that joined one, over M. A write of one page and a read cost alike.
+// A page of a merge is both.
 void EditBudget::rebalance(const Inflow& inflow, double reads_a_byte, std::size_t memory) {
   constexpr double kRemembered = 0.75;
   edits_lately_ = edits_lately_ * kRemembered + static_cast<double>(inflow.edits);
@@ -119,10 +125,14 @@ void EditBudget::rebalance(const Inflow& inflow, double reads_a_byte, std::size_
   // Each of a standby's chains ends in a read and a write.
   if (role_ == Role::kStandby) return limit_stubs(kLeastGainAfterFailover * 2 * writes_a_byte);
   limit_stubs(std::max(writes_a_byte, reads_lately_));
-  if (writes_a_byte > kLeastGain * reads_lately_) {
-    share_ = usual + step_;
-  } else if (reads_lately_ > kLeastGain * writes_a_byte) {
-    share_ = std::max(usual - std::min(usual, step_), most_ / 6);
+  const double worth = (yield_ != 0 ? 2 : 1) * writes_a_byte;
+  // A whole step stops the merges or doubles them. Chains begin where merges end, so the mark would swing.
+  const bool is_far = worth > kClearGain * reads_lately_ || reads_lately_ > kClearGain * worth;
+  const std::size_t move = is_far ? step_ : step_ / 4 + 1;
+  if (worth > kLeastGain * reads_lately_) {
+    share_ = usual + move;
+  } else if (reads_lately_ > kLeastGain * worth && (is_far || memory <= usual + step_)) {
+    share_ = std::max(usual - std::min(usual, move), most_ / 6);
   }
 }
 

@@ -58,6 +58,8 @@ class EditBudget {
   [[nodiscard]] std::size_t merge_above() const;
   // The merger's.
   [[nodiscard]] Urgency urgency(std::size_t memory) const;
+  // Whether the merger may leave the disk to commits.
+  [[nodiscard]] bool may_wait(std::size_t memory) const;
   // Whether a primary may add edits of pages that it has not read.
   [[nodiscard]] bool has_room(std::size_t memory) const { return memory < marks().top; }
 

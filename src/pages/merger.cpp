@@ -173,9 +173,17 @@ void Merger::run(const std::stop_token& stop) {
     std::vector<PageId> in_the_way = table_.retire_surplus();
     sort_and_deduplicate(in_the_way);
     (void)write(in_the_way, Lsn::max(), Frames::kFreed, stop);  // Or else the evictor will.
+    // The frames must go on making way for the edits.
+    const auto may_wait = [&, reserved = pending_.reserved().load()] {
+      return pending_.crowded() && pending_.budget().may_wait(pending_.memory()) &&
+             pending_.reserved() == reserved && !stop.stop_requested();
+    };
+    std::optional<Device::SpareTime> spare_time;
+    if (writer_.files().page_count() > 0) spare_time.emplace(writer_.files().device(), may_wait);
     set_disk_urgency(pending_.budget().urgency(pending_.memory()));
     // While patch files are read, it only makes room for their edits.
     const Result<bool> merged = pending_.inheritance().is_complete() ? merge_some(stop) : false;
+    spare_time.reset();
     more = merged.value_or(false);
     if (!merged && merged.error().code == ErrorCode::kStopped) return;
     if (!merged) report_warning("pages.merge_failed", "{}", merged.error().message);

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "pages/patch_reader.h"
+#include "runtime/device.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -14,6 +15,7 @@ using patch_format::name_of;
 using Piece = GroupEdits::Piece;
 
 constexpr std::size_t kChunkBytes = kMiB;
+constexpr Duration kLongestChunkWait = 10ms;
 constexpr std::uint64_t kClassesPerFile = kGroupClasses / PatchFiles::kUsualFiles;
 // They read only what somebody waits for, so that such a part need not wait for a thread.
 constexpr std::size_t kReadersOnCall = 2;
@@ -140,6 +142,11 @@ Result<> PatchFiles::append(PatchFile& written, std::uint64_t classes) {
     written.bytes += padded;
   };
   const auto store_staged = [&] {
+    // Only so that the log recovers between the chunks. Putting a spill off would spare nothing.
+    const Device::SpareTime spare_time(file.device(), [&, until = now() + kLongestChunkWait] {
+      return stored != contents.earlier_bytes && file.urgency_of(kChunkBytes) == Urgency::kBulk &&
+             now() < until;
+    });
     const std::uint64_t offset = std::exchange(stored, written.bytes);
     return file.write_at(offset, {staging_.data(), written.bytes - offset});
   };

@@ -32,6 +32,7 @@ class PageWriter {
   // Returns once pages at this position may go to disk.
   [[nodiscard]] Result<> cover(Lsn position, Unsaved unsaved, const std::stop_token& stop);
 
+  [[nodiscard]] const PageFiles& files() const { return files_; }
   [[nodiscard]] std::uint64_t pages_written() const { return pages_written_; }
 
  private:

@@ -11,6 +11,7 @@
 #include <map>
 #include <utility>
 
+#include "runtime/task.h"
 #include "runtime/task_local.h"
 
 namespace tideline {
@@ -91,21 +92,48 @@ Device::Turn::~Turn() {
     device_.release(urgency_, firm_, bytes_, ended);
     return;
   }
+  if (urgency_ == Urgency::kCommit && !device_.in_memory_) device_.note_commit(bytes_, began_, ended);
   tally.nanoseconds.fetch_add(Duration(ended - began_).count(), std::memory_order_relaxed);
   tally.operations.fetch_add(1, std::memory_order_relaxed);
+}
+
+// A flush is large because the last one was slow. Once the log has the disk to itself, each is smaller than
+// the last, and soon quick. A small one that is slow would gain nothing by that.
+void Device::note_commit(std::size_t bytes, Instant began, Instant ended) {
+  constexpr std::size_t kLargeBytes = 256 * kKiB;
+  constexpr Duration kSlow = 2ms;
+  constexpr Duration kLongestRespite = 100ms;
+  if (bytes != 0) last_commit_bytes_.store(bytes, std::memory_order_relaxed);  // Otherwise it is their sync.
+  if (ended - began > kSlow && last_commit_bytes_.load(std::memory_order_relaxed) >= kLargeBytes)
+    raise_to(log_held_up_until_, ended + std::min<Duration>(2 * (ended - began), kLongestRespite));
+}
+
+bool Device::take_spare_time() {
+  constexpr Duration kWary = 100ms;
+  const Duration clear_for = now() - log_held_up_until_.load();
+  const std::lock_guard lock(mutex_);
+  if (clear_for < Duration() || (clear_for < kWary && spare_steps_ > 0) || bulk_.bytes_in_flight > 0)
+    return false;
+  ++spare_steps_;
+  return true;
+}
+
+Device::SpareTime::SpareTime(Device& device, const std::function<bool()>& may_wait) : device_(device) {
+  for (; may_wait(); sleep_for(1ms)) {
+    if (device.take_spare_time()) return;
+  }
+  ++device.spare_steps_;
 }
 
 std::size_t Device::piece_bytes(Urgency urgency) const {
   constexpr std::size_t kMostPieceBytes = 2 * kMiB;
   if (!is_held_back(urgency)) return kMostPieceBytes;
-  const std::size_t window = window_for(urgency, task_local<DiskClaims>().firm);
+  const std::size_t window = window_for(urgency);
   return std::min(window / 2 / kDirectAlignment * kDirectAlignment, kMostPieceBytes);
 }
 
-std::size_t Device::window_for(Urgency urgency, bool firm) const {
-  if (urgency == Urgency::kBulk && !firm) return window_bytes();
-  return std::max(window_bytes(), kLeastWindowBytes) *
-         (urgency == Urgency::kCatchingUp ? kCatchingUpShares : 1);
+std::size_t Device::window_for(Urgency urgency) const {
+  return window_bytes() * (urgency == Urgency::kCatchingUp ? kCatchingUpShares : 1);
 }
 
 Device::Line& Device::line_for(Urgency urgency, bool firm) {
@@ -121,7 +149,7 @@ void Device::admit(Urgency urgency, bool firm, std::size_t bytes) {
   Line& line = line_for(urgency, firm);
   const auto fits = [&] {
     const std::size_t ahead = &line == &bulk_ ? catching_up_.bytes_in_flight : 0;
-    return ahead + line.bytes_in_flight + bytes <= window_for(urgency, firm);
+    return ahead + line.bytes_in_flight + bytes <= window_for(urgency);
   };
   const std::uint64_t ticket = line.asked++;
   moved_.wait(lock, [&] { return ticket == line.admitted && (line.bytes_in_flight == 0 || fits()); });
@@ -139,26 +167,8 @@ void Device::release(Urgency urgency, bool firm, std::size_t bytes, Instant time
   moved_.notify_all();
 }
 
-// A disk that is always slow has no spells, and bulk work that waited for a good one would never run. Nor
-// does it help to stop that work where the log moves little.
-bool Device::is_bad_spell(double latency) {
-  constexpr double kForgetting = 1.0005;
-  constexpr double kSlowdown = 3;
-  constexpr Duration kUnnoticed = 1500us;
-  std::uint64_t all = 0;
-  for (const Tally& tally : tallies_) all += tally.bytes;
-  const std::uint64_t log = tallies_[std::to_underlying(Urgency::kCommit)].bytes;
-  const bool log_needs_much =
-      3 * (log - std::exchange(log_bytes_, log)) > all - std::exchange(all_bytes_, all);
-  if (latency == 0) return false;
-  best_commits_ = best_commits_ == 0 ? latency : std::min(latency, kForgetting * best_commits_);
-  return log_needs_much &&
-         latency > std::max(kSlowdown * best_commits_, static_cast<double>(kUnnoticed.count()));
-}
-
 void Device::end_epoch(Instant time) {
   const bool probed = window_bytes() <= kLeastWindowBytes;
-  double commit_latency = 0;
   bool awaited = false;
   bool slowed = false;
   for (std::size_t kind = 0; kind < gauges_.size(); ++kind) {
@@ -170,25 +180,20 @@ void Device::end_epoch(Instant time) {
     awaited = true;
     const double latency = static_cast<double>(gauge.nanoseconds - before.nanoseconds) /
                            static_cast<double>(gauge.operations - before.operations);
-    if (kind == std::to_underlying(Urgency::kCommit)) commit_latency = latency;
     // It rises slowly, or nodes on one disk would each take the others' load for the disk's own slowness.
     // Only if shutting the window does not help has the disk or the load really changed.
     const double most_rise = !probed ? 1 : earned_window_ <= kLeastWindowBytes ? 1.25 : 1.02;
     gauge.undisturbed = gauge.undisturbed == 0 ? latency : std::min(latency, most_rise * gauge.undisturbed);
     slowed = slowed || latency > kToleratedSlowdown * gauge.undisturbed;
   }
-  if (is_bad_spell(commit_latency)) {
-    earned_window_ = std::max(earned_window_ / 2, kBadSpellWindowBytes);
-  } else if (earned_window_ < kLeastWindowBytes) {
-    earned_window_ = awaited ? earned_window_ + earned_window_ / 8 : kLeastWindowBytes;
-  } else if (slowed) {
+  if (slowed) {
     earned_window_ = std::max(earned_window_ / 2, kLeastWindowBytes);
   } else if (window_was_full_) {
     earned_window_ =
         std::min(earned_window_ + (awaited ? earned_window_ / 8 : earned_window_), kMostWindowBytes);
   }
   const bool probes = awaited && ++epoch_ % kEpochsPerProbe == 0;
-  window_ = probes ? std::min(earned_window_, kLeastWindowBytes) : earned_window_;
+  window_ = probes ? kLeastWindowBytes : earned_window_;
   window_was_full_ = false;
   epoch_began_ = time;
 }

@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "runtime/allowance.h"
@@ -30,8 +31,7 @@ struct DeviceLoad {
 // and cache misses therefore go at once, and other work only as far as a window of bytes in flight allows.
 // The window opens while they take less than half as long again as they do with it shut, and that is measured
 // anew about once a second. So a slow or crowded disk still gives the background its share, and an idle one
-// gives it everything. Only in a *bad spell*, when the log needs much of a disk that has turned slow, does
-// bulk work get less. See journal/disk-spells.md.
+// gives it everything. Work that can be put off gets less: see SpareTime, and journal/spare-time.md.
 class Device {
  public:
   static constexpr std::size_t kUsualQueue = 256;
@@ -61,6 +61,20 @@ class Device {
     std::optional<Allowance::Loan> places_;
   };
 
+  // Covers a step of work that may be put off, and only for so long. It waits for a moment when the log is
+  // not held up and no other bulk work is under way. For a while after the log was held up, such steps go one
+  // at a time. Hold no lock that others need.
+  class SpareTime {
+   public:
+    SpareTime(Device& device, const std::function<bool()>& may_wait);
+    SpareTime(const SpareTime&) = delete;
+    SpareTime& operator=(const SpareTime&) = delete;
+    ~SpareTime() { --device_.spare_steps_; }
+
+   private:
+    Device& device_;
+  };
+
   // The most to ask for in one turn.
   [[nodiscard]] std::size_t piece_bytes(Urgency urgency) const;
   [[nodiscard]] std::size_t piece_transfers() const { return write_places_.size(); }
@@ -69,7 +83,6 @@ class Device {
   // A tmpfs, where a transfer is only a copy.
   [[nodiscard]] bool in_memory() const { return in_memory_; }
 
-  static constexpr std::size_t kBadSpellWindowBytes = 256 * kKiB;
   static constexpr std::size_t kLeastWindowBytes = kMiB;
   static constexpr std::size_t kMostWindowBytes = 16 * kMiB;
 
@@ -94,13 +107,13 @@ class Device {
     std::size_t bytes_in_flight = 0;
   };
 
-  [[nodiscard]] std::size_t window_for(Urgency urgency, bool firm) const;
+  [[nodiscard]] std::size_t window_for(Urgency urgency) const;
   Line& line_for(Urgency urgency, bool firm);
   void admit(Urgency urgency, bool firm, std::size_t bytes);
   void release(Urgency urgency, bool firm, std::size_t bytes, Instant time);
-  // `latency` is that of this epoch's commits, or 0.
-  [[nodiscard]] bool is_bad_spell(double latency);
   void end_epoch(Instant time);
+  void note_commit(std::size_t bytes, Instant began, Instant ended);
+  [[nodiscard]] bool take_spare_time();
 
   const bool in_memory_;
   // Whoever finds the kernel's queue full sleeps in it, a worker with all its sessions. So batches of misses
@@ -110,6 +123,9 @@ class Device {
   std::atomic<std::uint32_t> pressing_writes_ = 0;  // Turns that are under way, or wait for places.
   std::array<Tally, 5> tallies_;                    // By urgency.
   std::atomic<std::size_t> window_ = kLeastWindowBytes;
+  std::atomic<std::size_t> last_commit_bytes_ = 0;
+  std::atomic<Instant> log_held_up_until_{};
+  std::atomic<std::uint32_t> spare_steps_ = 0;
 
   Mutex mutex_;  // Guards the rest.
   CondVar moved_;
@@ -117,9 +133,6 @@ class Device {
   Line catching_up_;
   Line firm_;
   std::array<Gauge, 2> gauges_;
-  double best_commits_ = 0;      // Their latency in the good spells of about the last minute.
-  std::uint64_t log_bytes_ = 0;  // These two as of the epoch's start.
-  std::uint64_t all_bytes_ = 0;
   std::size_t earned_window_ = kLeastWindowBytes;
   Instant epoch_began_;
   std::uint64_t epoch_ = 0;
@@ -131,8 +144,7 @@ class Device {
 void set_writes_pressing(bool pressing);
 
 // While this task has a *firm share*, its bulk work or catching up has a window apart from all other such
-// work, and keeps it in a bad spell. It is for work that limits its own pace, and that only memory can put
-// off.
+// work. It is for work that limits its own pace.
 void set_firm_share(bool firm);
 
 // Of the device that holds `folder`. Only the first call for a folder touches the disk.

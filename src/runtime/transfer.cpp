@@ -122,8 +122,13 @@ Result<> run(std::span<const Transfer> transfers, bool writing) {
   const std::size_t most = std::min(kMostAtOnce, device.piece_transfers());
   for (std::size_t count = 0; !transfers.empty(); transfers = transfers.subspan(std::exchange(count, 0))) {
     std::size_t cost = 0;
-    for (; count < std::min(transfers.size(), most) && cost < device.piece_bytes(urgency); ++count)
-      cost += kRequestBytes + size_of(transfers[count]);
+    // Never past a piece, or a second would not fit into the window.
+    for (const std::size_t piece = device.piece_bytes(urgency); count < std::min(transfers.size(), most);
+         ++count) {
+      const std::size_t more = cost + kRequestBytes + size_of(transfers[count]);
+      if (count > 0 && more > piece) break;
+      cost = more;
+    }
     Results results(count);
     {
       const Device::Turn turn(device, urgency, cost, count, writing);

@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "log/fixture.h"
 #include "log/kept/pack.h"
+#include "runtime/device.h"
 
 namespace tideline {
 namespace {
@@ -35,10 +36,10 @@ class LoneCollector : public testing::Test, RecordOwner {
 
   void start() {
     is_listing = true;
-    collector.emplace(
-        kept(), bin, node.options,
-        Collector::Load{.bytes_per_second = [this] { return rate.load(); },
-                        .segment_bytes = [this] { return node.options.largest_segment_bytes; }});
+    collector.emplace(kept(), bin, node.options,
+                      Collector::Load{.bytes_per_second = [this] { return rate.load(); },
+                                      .segment_bytes = [this] { return node.options.largest_segment_bytes; },
+                                      .flushed = [this] { return flushed.load(); }});
   }
 
   void TearDown() override {
@@ -66,11 +67,14 @@ class LoneCollector : public testing::Test, RecordOwner {
   Result<> list_needed(const Visit& visit, const std::stop_token& /*stop*/) override {
     if (!is_listing) return fail(ErrorCode::kStopped, "not now");
     visit(needed);
+    visit(listed_besides);
     ++censuses;
     return {};
   }
 
   std::vector<Lsn> needed;
+  std::vector<Lsn> listed_besides;
+  std::atomic<Lsn> flushed{};
   std::atomic<bool> is_listing = false;
   std::atomic<int> censuses = 0;
   std::atomic<std::uint64_t> rate = 0;
@@ -107,6 +111,24 @@ TEST_F(LoneCollector, PutsAPackIntoAFreedSegmentAndRebuildsWhatThatLoses) {
   for (int round = 0; round < 2; ++round) EXPECT_EQ(count_right(), needed.size());
   divert_reports(nullptr);
   EXPECT_EQ(warnings, 2) << "one for each pack";
+}
+
+TEST_F(LoneCollector, LeavesABusyDiskAloneUntilTheLogHasUsedUpTheRoom) {
+  node.options.reserve_bytes = 128 * kMiB;
+  rate = kGiB;
+  write(kMiB, 8, 5);
+  // At 17 KiB for each, with records that are still in the log.
+  listed_besides.assign(kept().files().bytes() / (17 * kKiB) - needed.size(), Lsn(kGiB));
+  const File folder = must(File::open(kept().files().folder()));
+  if (folder.device().in_memory()) GTEST_SKIP() << "memory has no queue";
+  const Device::Turn backup(folder.device(), Urgency::kBulk, 256 * kKiB);
+  start();
+  ASSERT_TRUE(eventually([&] { return path_exists(kept().files().folder() / "pack.new"); }));
+  sleep_for(100ms);
+  EXPECT_THAT(packs(), testing::IsEmpty());
+  flushed = Lsn(64 * kMiB);
+  EXPECT_TRUE(eventually([&] { return !packs().empty(); }));
+  EXPECT_EQ(count_right(), needed.size());
 }
 
 TEST_F(LoneCollector, GivesBackWhatAPeakWasGrantedThoughNothingDiesAfterwards) {

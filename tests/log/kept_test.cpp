@@ -340,8 +340,8 @@ TEST_F(LargePack, IsNotFinishedIfTheDiskDroppedAWholeWriteOrAnyOfItsIndexOrParit
 }
 
 // Two of those in one column would be too much for the parity.
-TEST_F(LargePack, NorIfItDroppedOneOfTheShortWritesOfABadSpell) {
-  constexpr std::size_t kWriteBytes = Device::kBadSpellWindowBytes / 2;
+TEST_F(LargePack, NorIfItDroppedAShortWrite) {
+  constexpr std::size_t kWriteBytes = 128 * kKiB;
   for (std::uint64_t at = 3 * kMiB; at < 3 * kMiB + 2 * kWriteBytes; at += kWriteBytes)
     EXPECT_TRUE(fails_with(write_pack({{kIndexBytes + at, kWriteBytes}}), ErrorCode::kIo)) << at;
 }
@@ -468,6 +468,21 @@ TEST(Choice, APeakGetsMoreRoomIfTheDiskHasItAndGivesItBackUnhurried) {
   const KeptGoal after = pace.judge(all, roomy, false, kMiB);
   EXPECT_LT(after.bytes, 13 * kGiB);
   EXPECT_FALSE(after.hurried);
+}
+
+TEST(Choice, RoomThatABadSpellTookIsUsedButForWhatTheNextOneNeeds) {
+  const ReservedDisk roomy{100 * kGiB, 512 * kMiB};
+  const auto judge = [&](std::uint64_t kib, std::uint64_t freed_kib, std::uint64_t rate = 300 * kMiB) {
+    return KeptPace(0).judge({kib * kGiB, kMiB}, roomy, false, rate, freed_kib * kGiB);
+  };
+  EXPECT_EQ(judge(16, 0).bytes, 15 * kGiB);
+  EXPECT_GT(judge(16, 2).bytes, 16 * kGiB);
+  EXPECT_LT(judge(18, 0).bytes, 17 * kGiB);
+  EXPECT_EQ(judge(18, 0).most_bytes, 18 * kGiB);
+  EXPECT_FALSE(judge(18, 0).hurried);
+  EXPECT_TRUE(judge(19, 0).hurried);
+  EXPECT_EQ(judge(19, 0).bytes, 18 * kGiB) << "the rest can wait";
+  EXPECT_EQ(judge(16, 2, kMiB).most_bytes, 13 * kGiB);
 }
 
 TEST(Choice, SeesTheGarbageAmongSmallRecordsOnceTheyAreMeasured) {

@@ -113,6 +113,15 @@ TEST_F(APrimarysEdits, AreShelvedWhileFullGroupsAreMerged) {
   EXPECT_EQ(budget_.urgency(memory + 2 * budget_.step()), Urgency::kMiss);
 }
 
+TEST_F(APrimarysEdits, WaitForSpareTimeOnlyWhileTheyHaveRoom) {
+  const std::size_t mark = budget_.merge_above();
+  EXPECT_TRUE(budget_.may_wait(mark + budget_.step()));
+  for (std::size_t memory = mark; budget_.may_wait(memory); memory += budget_.step() / 16) {
+    ASSERT_TRUE(budget_.has_room(memory));
+    ASSERT_NE(budget_.urgency(memory), Urgency::kMiss);
+  }
+}
+
 TEST_F(APrimarysEdits, LeaveByWritesThatNeedNoReadWhereGroupsAreSparse) {
   const EditBudget::Merge sparse{.bytes = 3 * 100, .pages = 3, .cost = 12};
   EXPECT_FALSE(budget_.approve(sparse, budget_.merge_above() + 1));

@@ -45,30 +45,33 @@ TEST(Device, OpensWhileNobodyWaitsAndClosesWhenCommitsSuffer) {
   }));
 }
 
-TEST(Device, LeavesABadSpellToAHeavyLogAndToFirmWork) {
+// Whether a step would wait, were it allowed to.
+bool lacks_spare_time(Device& device) {
+  int asked = 0;
+  const Device::SpareTime step(device, [&] { return ++asked == 1; });
+  return asked > 1;
+}
+
+void flush_slowly(Device& device, std::size_t bytes) {
+  const Device::Turn turn(device, Urgency::kCommit, bytes);
+  sleep_for(50ms);
+}
+
+TEST(Device, HasNoSpareTimeWhileLargeFlushesAreSlow) {
   Device device;
-  std::atomic<std::size_t> pieces = 0;
-  std::atomic<Duration> latency = Duration();
-  std::atomic<std::size_t> flushes = 0;
-  const auto bulk = flood(device, Urgency::kBulk, pieces);
-  const Task commits = start_task("commits", [&](const std::stop_token& stop) {
-    for (; sleep_for(100us, stop); ++flushes) {
-      const Device::Turn turn(device, Urgency::kCommit, kGiB);
-      if (const Duration slow = latency; slow > Duration()) sleep_for(slow);
-    }
-  });
-  // So many that some epoch has had flushes.
-  ASSERT_TRUE(soon([&] { return flushes > 1000; }));
-  const std::size_t so_far = pieces;
-  ASSERT_TRUE(soon([&] { return pieces > so_far + 10; }));
-  latency = 20ms;
-  ASSERT_TRUE(soon([&] { return device.window_bytes() == Device::kBadSpellWindowBytes; }));
-  EXPECT_GE(device.piece_bytes(Urgency::kCatchingUp), Device::kLeastWindowBytes);
-  set_firm_share(true);
-  EXPECT_GE(device.piece_bytes(Urgency::kBulk), Device::kLeastWindowBytes / 2);
-  set_firm_share(false);
-  latency = Duration();
-  EXPECT_TRUE(soon([&] { return device.window_bytes() >= Device::kLeastWindowBytes; }));
+  flush_slowly(device, 8 * kKiB);
+  EXPECT_FALSE(lacks_spare_time(device)) << "a small one gains nothing if others wait";
+  EXPECT_TRUE(soon([&] { return flush_slowly(device, kMiB), lacks_spare_time(device); }));
+  EXPECT_TRUE(soon([&] { return !lacks_spare_time(device); }));
+}
+
+TEST(Device, HasNoSpareTimeBesideOtherBulkWork) {
+  Device device;
+  {
+    const Device::Turn backup(device, Urgency::kBulk, 256 * kKiB);
+    EXPECT_TRUE(lacks_spare_time(device));
+  }
+  EXPECT_FALSE(lacks_spare_time(device));
 }
 
 TEST(Device, FirmWorkWaitsForNoOtherWork) {

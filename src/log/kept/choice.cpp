@@ -11,7 +11,9 @@ namespace {
 // More space means fewer moves, which matters only while the log keeps the disk busy. The curve is in
 // journal/cheaper-collecting.md.
 constexpr std::uint64_t kBytesForRecord = 13 * kKiB;
-constexpr std::uint64_t kBytesForRecordAtPeak = 14 * kKiB + 512;
+constexpr std::uint64_t kBytesForRecordAtPeak = 15 * kKiB;
+// Rather than make commits wait. This halves the copying. See journal/spare-time.md.
+constexpr std::uint64_t kMostBytesForRecordAtPeak = 18 * kKiB;
 constexpr std::uint64_t kCalmBytesPerSecond = 16 * kMiB;
 constexpr std::uint64_t kPeakBytesPerSecond = 64 * kMiB;
 // Past this, freeing a file copies at most a seventh of it, which a node that catches up can afford.
@@ -19,9 +21,9 @@ constexpr std::uint64_t kBytesForRecordWhileCatchingUp = 64 * kKiB;
 constexpr std::uint64_t kMostChosenRecords = 1 << 22;  // Their ends take 32 MiB.
 constexpr double kAboutAsRipe = 1.3;
 
-std::uint64_t bytes_for_record(std::uint64_t log_bytes_per_second) {
+std::uint64_t bytes_for_record(std::uint64_t log_bytes_per_second, std::uint64_t at_peak) {
   const std::uint64_t rate = std::clamp(log_bytes_per_second, kCalmBytesPerSecond, kPeakBytesPerSecond);
-  return kBytesForRecord + (kBytesForRecordAtPeak - kBytesForRecord) * (rate - kCalmBytesPerSecond) /
+  return kBytesForRecord + (at_peak - kBytesForRecord) * (rate - kCalmBytesPerSecond) /
                                (kPeakBytesPerSecond - kCalmBytesPerSecond);
 }
 
@@ -48,6 +50,11 @@ std::uint64_t wanted_free_bytes(FileUse all, ReservedDisk disk) {
   return 2 * disk.reserve_bytes + all.bytes / 32;
 }
 
+std::uint64_t room_for(FileUse all, ReservedDisk disk, std::uint64_t bytes_for_each) {
+  const std::uint64_t room = all.bytes + disk.free_bytes;
+  return std::min(all.records * bytes_for_each, room - std::min(room, wanted_free_bytes(all, disk)));
+}
+
 }  // namespace
 
 bool is_short_of_room(FileUse all, ReservedDisk disk) {
@@ -56,21 +63,26 @@ bool is_short_of_room(FileUse all, ReservedDisk disk) {
 
 std::uint64_t kept_budget(FileUse all, ReservedDisk disk, bool catching_up,
                           std::uint64_t log_bytes_per_second) {
-  const std::uint64_t room = all.bytes + disk.free_bytes;
-  return std::min(
-      all.records * (catching_up ? kBytesForRecordWhileCatchingUp : bytes_for_record(log_bytes_per_second)),
-      room - std::min(room, wanted_free_bytes(all, disk)));
+  return room_for(all, disk,
+                  catching_up ? kBytesForRecordWhileCatchingUp
+                              : bytes_for_record(log_bytes_per_second, kBytesForRecordAtPeak));
 }
 
-KeptGoal KeptPace::judge(FileUse all, ReservedDisk disk, bool catching_up,
-                         std::uint64_t log_bytes_per_second) {
+KeptGoal KeptPace::judge(FileUse all, ReservedDisk disk, bool catching_up, std::uint64_t log_bytes_per_second,
+                         std::uint64_t freed_bytes) {
+  const std::uint64_t budget = kept_budget(all, disk, catching_up, log_bytes_per_second);
+  const std::uint64_t most = std::max(
+      budget, room_for(all, disk, bytes_for_record(log_bytes_per_second, kMostBytesForRecordAtPeak)));
+  // Room that was taken once makes copying cheaper, so only enough of it is freed for the next bad spell.
+  const std::uint64_t taken = all.bytes + freed_bytes;
+  const std::uint64_t goal = std::clamp(taken - std::min(taken, (most - budget) / 2), budget, most);
   put_off_bytes_ = catching_up ? all.bytes : std::min(put_off_bytes_, all.bytes);
   // Nor is what a peak left. The files never shrink while the load lasts, so the margin is room too.
-  const std::uint64_t at_peak = kept_budget(all, disk, catching_up, kPeakBytesPerSecond);
+  const std::uint64_t at_peak = std::max(budget, room_for(all, disk, kMostBytesForRecordAtPeak));
   const std::uint64_t put_off = std::min(put_off_bytes_, kept_budget(all, disk, true));
-  const std::uint64_t tolerated = std::max(at_peak + at_peak / 32, put_off + put_off / 16);
-  return {.bytes = kept_budget(all, disk, catching_up, log_bytes_per_second),
-          .hurried = all.bytes > tolerated + slack_bytes_};
+  const std::uint64_t tolerated = std::max(at_peak + at_peak / 64, put_off + put_off / 16);
+  const bool hurried = all.bytes > tolerated + slack_bytes_;
+  return {.bytes = hurried ? most : goal, .most_bytes = most, .hurried = hurried};
 }
 
 std::vector<FileRun> choose_runs(std::span<const FileUse> files, std::uint64_t wanted_bytes,

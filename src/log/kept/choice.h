@@ -40,6 +40,7 @@ struct PackRecords {
 
 struct KeptGoal {
   std::uint64_t bytes;
+  std::uint64_t most_bytes;  // Up to this, collection takes only the disk's spare time.
   bool hurried;
 };
 
@@ -48,8 +49,9 @@ struct KeptGoal {
 class KeptPace {
  public:
   explicit KeptPace(std::uint64_t slack_bytes) : slack_bytes_(slack_bytes) {}
+  // The `freed_bytes` await their reuse, and count among the disk's free ones.
   [[nodiscard]] KeptGoal judge(FileUse all, ReservedDisk disk, bool catching_up,
-                               std::uint64_t log_bytes_per_second = 0);
+                               std::uint64_t log_bytes_per_second = 0, std::uint64_t freed_bytes = 0);
 
  private:
   const std::uint64_t slack_bytes_;

@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "log/kept/pack.h"
+#include "runtime/device.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -21,6 +22,7 @@ constexpr std::uint64_t kUncountedShare = 32;
 constexpr int kLeisurelyShare = 1000;
 constexpr int kShareWhenShort = 20;
 constexpr Duration kLeisurelyPause = 5s;
+constexpr Duration kShortestRound = 1s;
 constexpr std::size_t kMostMeasuredFiles = 1024;  // In one round.
 
 Duration census_time_for(std::uint64_t records) { return static_cast<std::int64_t>(records) * 20ns + 5ms; }
@@ -139,6 +141,7 @@ Result<Collector::Count> Collector::census(std::span<const Extent> stretches, co
 Result<> Collector::collect(const std::stop_token& stop) {
   const std::unique_lock packing(files_.packing_mutex(), std::try_to_lock);
   if (!packing) return fail(ErrorCode::kStopped, "a resync is fetching records");
+  const Lsn began_at = load_.flushed();
   // Listed first: a census is final only for files that had left the log when it began.
   const std::vector<SharedRecordFile> listed = files_.list_kept();
   std::vector<Extent> stretches;
@@ -174,9 +177,11 @@ Result<> Collector::collect(const std::stop_token& stop) {
   heat_.observe(counts);
 
   ReservedDisk room = TRY(disk());
-  room.free_bytes += bin_.bytes();
-  const auto [budget, hurried] =
-      pace_.judge(all, room, kept_.owner().is_catching_up(), load_.bytes_per_second());
+  const std::uint64_t freed = bin_.bytes();
+  room.free_bytes += freed;
+  const auto [budget, ceiling, hurried] =
+      pace_.judge(all, room, kept_.owner().is_catching_up(), load_.bytes_per_second(), freed);
+  due_at_offset_ = ceiling > budget ? (began_at + ceiling).bytes_since(Lsn(all.bytes)) : 0;
   // What the load is granted must go when it ends, though no record may die then.
   if (const std::uint64_t calm = kept_budget(all, room, false); budget > calm && all.bytes > calm)
     ++files_.uncounted_bytes();
@@ -196,9 +201,11 @@ Result<> Collector::collect(const std::stop_token& stop) {
                    .may_be_loose = !is_short_});
   if (runs.empty()) return {};
 
-  std::vector<Extent> chosen;
-  chosen.reserve(runs.size());
-  for (const FileRun& run : runs) chosen.push_back({needed[run.first]->start, needed[run.end - 1]->end});
+  std::vector<Chosen> chosen;
+  for (const FileRun& run : runs) {
+    chosen.push_back({{needed[run.first]->start, needed[run.end - 1]->end}, 0});
+    for (std::size_t index = run.first; index < run.end; ++index) chosen.back().bytes += needed[index]->bytes;
+  }
   TRY(pack_each(chosen, hurried, stop));
   files_.uncounted_bytes() += files_.bytes() - std::min(files_.bytes(), budget);  // A round is bounded.
   return {};
@@ -228,32 +235,39 @@ Result<std::vector<FileUse>> Collector::weigh(std::span<const SharedRecordFile> 
   return uses;
 }
 
-Result<> Collector::pack_each(std::span<const Extent> chosen, bool hurried, const std::stop_token& stop) {
-  std::vector<Extent> ordered(chosen.begin(), chosen.end());
+Result<> Collector::pack_each(std::span<const Chosen> chosen, bool hurried, const std::stop_token& stop) {
+  std::vector<Extent> ordered(chosen.size());
+  std::ranges::transform(chosen, ordered.begin(), &Chosen::stretch);
   std::ranges::sort(ordered, {}, &Extent::start);
   std::vector<std::vector<Lsn>> survivors(ordered.size());
   TRY(census(ordered, stop, [&](std::size_t index, Lsn end) { survivors[index].push_back(end); }));
   const std::size_t threads = hurried ? KeptFiles::kUnfinishedPacks.size() : 1;
   std::atomic<std::size_t> next = 0;
+  // Going on would copy records that have died since the census.
+  const auto is_outdated = [&, fresh_until = now() + kShortestRound] {
+    return files_.uncounted_bytes() > 2 * files_.bytes() / kUncountedShare && now() > fresh_until;
+  };
   return parallel_for("log-collector", threads, threads, [&](std::size_t thread) -> Result<> {
     set_disk_urgency(hurried ? Urgency::kCatchingUp : Urgency::kBulk);
+    set_firm_share(!hurried);
     const Path unfinished = files_.folder() / KeptFiles::kUnfinishedPacks.at(thread);
     for (std::size_t index = next++; index < chosen.size(); index = next++) {
-      const auto place = std::ranges::lower_bound(ordered, chosen[index].start, {}, &Extent::start);
-      TRY(pack(*place, std::move(survivors[place - ordered.begin()]), unfinished, stop));
+      if (index >= threads && is_outdated()) break;
+      const auto place = std::ranges::lower_bound(ordered, chosen[index].stretch.start, {}, &Extent::start);
+      TRY(pack(chosen[index], std::move(survivors[place - ordered.begin()]), unfinished, stop));
     }
     return {};
   });
 }
 
-Result<> Collector::pack(Extent stretch, std::vector<Lsn> ends, const Path& unfinished,
+Result<> Collector::pack(Chosen chosen, std::vector<Lsn> ends, const Path& unfinished,
                          const std::stop_token& stop) {
   std::ranges::sort(ends);
   ends.erase(std::ranges::unique(ends).begin(), ends.end());
-  RecordFile pack{stretch.start, stretch.end, files_.next_pack_number()};
-  const auto written = write_pack(pack, ends, unfinished, stop);
+  RecordFile pack{chosen.stretch.start, chosen.stretch.end, files_.next_pack_number()};
+  const auto written = write_pack(pack, chosen.bytes, ends, unfinished, stop);
   if (written && written->unreadable) {
-    spare(*written->unreadable, stretch);
+    spare(*written->unreadable, chosen.stretch);
     return bin_.discard(unfinished);
   }
   pack.bytes = written ? written->bytes : 0;
@@ -285,8 +299,9 @@ bool Collector::is_spared(const RecordFile& file) {
   });
 }
 
-Result<Collector::Written> Collector::write_pack(const RecordFile& pack, std::span<const Lsn> ends,
-                                                 const Path& unfinished, const std::stop_token& stop) {
+Result<Collector::Written> Collector::write_pack(const RecordFile& pack, std::uint64_t replaced_bytes,
+                                                 std::span<const Lsn> ends, const Path& unfinished,
+                                                 const std::stop_token& stop) {
   constexpr std::size_t kBatchRecords = 128;
   const std::uint64_t expected = PackWriter::bytes_for(ends.size(), ends.size() * kept_.usual_record_bytes());
   // Freeing and taking blocks holds up commits, so a large pack rather leaves a part of its file empty.
@@ -295,11 +310,17 @@ Result<Collector::Written> Collector::write_pack(const RecordFile& pack, std::sp
   if (const std::optional<Path> spare = bin_.take_near(expected, most_bytes)) {
     if (!rename_file(*spare, unfinished)) TRY(bin_.discard(*spare));
   }
-  PackWriter writer(TRY(File::open(unfinished, {.create = true, .direct = true})), pack.pack, ends.size());
+  File file = TRY(File::open(unfinished, {.create = true, .direct = true}));
+  Device& device = file.device();
+  PackWriter writer(std::move(file), pack.pack, ends.size());
+  const std::uint64_t gain = replaced_bytes - std::min(replaced_bytes, most_bytes);
+  const auto may_wait = [&] { return load_.flushed() < Lsn(due_at_offset_) && !stop.stop_requested(); };
   std::array<Bytes, kBatchRecords> records;
   for (std::size_t first = 0; first < ends.size(); first += kBatchRecords) {
+    const Device::SpareTime spare_time(device, may_wait);
     if (stop.stop_requested()) return fail(ErrorCode::kStopped, "the collection was stopped");
     const auto batch = ends.subspan(first, std::min(kBatchRecords, ends.size() - first));
+    if (due_at_offset_ != 0) due_at_offset_ += gain * batch.size() / ends.size();
     std::bitset<kBatchRecords> found;
     TRY(kept_.read(batch, Urgency::kBulk, [&](std::size_t index, const Record& record) {
       found.set(index);

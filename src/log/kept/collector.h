@@ -16,6 +16,7 @@ class Collector {
   struct Load {
     std::function<std::uint64_t()> bytes_per_second;  // Lately.
     std::function<std::uint64_t()> segment_bytes;
+    std::function<Lsn()> flushed;
   };
 
   Collector(KeptLog& kept, Bin& bin, const LogOptions& options, Load load);
@@ -25,6 +26,10 @@ class Collector {
   struct Spared {
     Extent stretch;
     Instant until;
+  };
+  struct Chosen {
+    Extent stretch;
+    std::uint64_t bytes;  // Of its files.
   };
   struct Count {
     std::uint64_t records = 0;
@@ -45,10 +50,10 @@ class Collector {
   Result<Count> census(std::span<const Extent> stretches, const std::stop_token& stop, Visit visit);
   Result<std::vector<FileUse>> weigh(std::span<const SharedRecordFile> files,
                                      std::span<const RecordSample> samples);
-  Result<> pack_each(std::span<const Extent> chosen, bool hurried, const std::stop_token& stop);
-  Result<> pack(Extent stretch, std::vector<Lsn> ends, const Path& unfinished, const std::stop_token& stop);
-  Result<Written> write_pack(const RecordFile& pack, std::span<const Lsn> ends, const Path& unfinished,
-                             const std::stop_token& stop);
+  Result<> pack_each(std::span<const Chosen> chosen, bool hurried, const std::stop_token& stop);
+  Result<> pack(Chosen chosen, std::vector<Lsn> ends, const Path& unfinished, const std::stop_token& stop);
+  Result<Written> write_pack(const RecordFile& pack, std::uint64_t replaced_bytes, std::span<const Lsn> ends,
+                             const Path& unfinished, const std::stop_token& stop);
   void spare(Lsn unreadable, Extent run);
   [[nodiscard]] bool is_spared(const RecordFile& file);
   [[nodiscard]] Result<ReservedDisk> disk() const;
@@ -63,6 +68,8 @@ class Collector {
   RecordSizes sizes_;
   FileHeat heat_;
   bool is_short_ = false;  // Of room, in this round.
+  // With the log there, the files would take their most. Each record that is copied moves it on.
+  std::atomic<std::uint64_t> due_at_offset_ = 0;
   std::vector<SharedRecordFile> lost_files_;
   Mutex mutex_;
   std::vector<Spared> spared_ GUARDED_BY(mutex_);

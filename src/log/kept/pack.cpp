@@ -18,7 +18,8 @@ constexpr std::size_t kCachedRoots = 32768;
 constexpr std::size_t kCachedLeaves = 4093;
 constexpr std::size_t kRowBytes = kMiB;  // No write is longer, so the parity makes up for any one.
 // No write of a full row is shorter, so each has a sample. Two that lacked one might share their columns.
-constexpr std::size_t kSampledBytes = Device::kBadSpellWindowBytes / 2;
+constexpr std::size_t kSampledBytes = 128 * kKiB;
+static_assert(kSampledBytes <= Device::kLeastWindowBytes / 2);
 static_assert(kRowBytes % kSampledBytes == 0);
 
 // No CRC: a block of sealed data has the same one whatever it holds.
