@@ -251,7 +251,7 @@ CatalogPtr CatalogCache::newest() {
 
 bool CatalogCache::may_keep_idle(const CatalogPtr& catalog) {
   const std::scoped_lock lock(idle_mutex_);
-  if (std::ranges::any_of(kept_idle_, [&](const auto& kept) { return is_same(kept, catalog); })) return true;
+  if (std::ranges::any_of(kept_idle_, [&](const auto& kept) { return kept.is(catalog); })) return true;
   std::erase_if(kept_idle_, [](const auto& kept) { return kept.expired(); });
   if (kept_idle_.size() == kMostIdleVersions) return false;
   kept_idle_.emplace_back(catalog);

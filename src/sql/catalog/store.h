@@ -8,14 +8,28 @@
 #include "runtime/sync.h"
 #include "sql/catalog/records.h"
 #include "sql/expr/binder.h"
+#include "sql/own_count.h"
 
 namespace tideline::sql {
 
 using CatalogPtr = std::shared_ptr<const Catalog>;
 
-[[nodiscard]] inline bool is_same(const std::weak_ptr<const Catalog>& known, const CatalogPtr& present) {
-  return !known.owner_before(present) && !present.owner_before(known);
-}
+// Names a catalog without keeping it, whichever session's pointer it was made from.
+class WeakCatalog {
+ public:
+  WeakCatalog() = default;
+  explicit WeakCatalog(const CatalogPtr& catalog) : original_(original_of(catalog)) {}
+
+  [[nodiscard]] bool is(const CatalogPtr& catalog) const {
+    const CatalogPtr& other = original_of(catalog);
+    return !original_.owner_before(other) && !other.owner_before(original_);
+  }
+  [[nodiscard]] bool expired() const { return original_.expired(); }
+  [[nodiscard]] CatalogPtr lock() const { return original_.lock(); }
+
+ private:
+  std::weak_ptr<const Catalog> original_;
+};
 
 inline constexpr TreeId kObjectTree = txn::catalog_tree(0);
 inline constexpr TreeId kOidSequence = txn::catalog_tree(1);
@@ -54,7 +68,7 @@ class CatalogCache {
   std::deque<CatalogPtr> recent_;  // Guarded by mutex_. The newest first.
   Mutex idle_mutex_;               // Guards the two below, and is not held during a load.
   CatalogPtr newest_;
-  std::vector<std::weak_ptr<const Catalog>> kept_idle_;
+  std::vector<WeakCatalog> kept_idle_;
 };
 
 // Callers hold the lock of each object that they replace or erase.

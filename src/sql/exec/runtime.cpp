@@ -131,7 +131,7 @@ void Runtime::refresh(CatalogView& view, const txn::Snapshot& snapshot) {
   if (transaction.changed_catalog()) {
     view = load_own_catalog(snapshot, view.catalog.get());
   } else {
-    view = {services.catalogs.get(transaction, snapshot), 0};
+    view = {with_own_count(services.catalogs.get(transaction, snapshot)), 0};
     earlier_view_ = {};
   }
 }
@@ -219,19 +219,13 @@ txn::Snapshot Runtime::take_snapshot() {
   return snapshot;
 }
 
-const CatalogPtr& Runtime::lend_catalog() {
-  CatalogView& view = frame_->view_;
-  if (view.lent != view.catalog) view.lent = with_own_count(view.catalog);
-  return view.lent;
-}
-
 void Runtime::let_go_of_catalogs() {
   CatalogView& view = outermost_.view_;
   if (!view.catalog) return;
   const bool is_plain = view.edits == 0 && !outermost_.newer_rights_ && outermost_.label_catalogs_.empty();
-  if (is_plain && !is_same(kept_while_idle_, view.catalog) && services.catalogs.may_keep_idle(view.catalog))
-    kept_while_idle_ = view.catalog;
-  if (!is_plain || !is_same(kept_while_idle_, view.catalog)) {
+  if (is_plain && !kept_while_idle_.is(view.catalog) && services.catalogs.may_keep_idle(view.catalog))
+    kept_while_idle_ = WeakCatalog(view.catalog);
+  if (!is_plain || !kept_while_idle_.is(view.catalog)) {
     view = {};
     has_let_go_ = true;
     outermost_.newer_rights_.reset();
@@ -245,7 +239,7 @@ void Runtime::let_go_of_catalogs() {
 }
 
 void Runtime::regain_catalog() {
-  if (std::exchange(has_let_go_, false)) outermost_.view_ = {services.catalogs.newest()};
+  if (std::exchange(has_let_go_, false)) outermost_.view_ = {with_own_count(services.catalogs.newest())};
 }
 
 const CatalogPtr& Runtime::latest_catalog() {

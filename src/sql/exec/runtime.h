@@ -170,8 +170,6 @@ class Runtime final : public Environment {
   // After a SET in the middle of a client's statement.
   void heed_lock_timeout() { transaction.set_lock_timeout(settings.effects().lock_timeout); }
   [[nodiscard]] const CatalogPtr& shared_catalog() const { return frame_->view_.catalog; }
-  // The same by with_own_count(), and so not for is_same().
-  [[nodiscard]] const CatalogPtr& lend_catalog();
   const Catalog& catalog() override { return *frame_->view_.catalog; }
   Casing casing() override { return (shared_catalog() ? shared_catalog() : latest_catalog())->casing; }
   // As of now, at either isolation level. Valid until the next call.
@@ -401,7 +399,7 @@ class Runtime final : public Environment {
   StatementFrame* frame_ = &outermost_;
   CatalogView latest_view_;
   CatalogView earlier_view_;  // The last that had `only_for`.
-  std::weak_ptr<const Catalog> kept_while_idle_;
+  WeakCatalog kept_while_idle_;
   bool has_let_go_ = false;
   bool signs_commits_ = false;
   bool has_unshown_edits_ = false;

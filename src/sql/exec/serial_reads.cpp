@@ -68,7 +68,7 @@ void SerialReads::note_definitions(const Execution& execution) {
   // A catalog with the transaction's own changes would never equal a committed one.
   const bool has_own_changes = runtime_.transaction.changed_catalog();
   if (!has_own_changes && (!catalog_ || catalog_->version != execution.catalog->version))
-    go_on_with(runtime_.lend_catalog());
+    go_on_with(runtime_.shared_catalog());
   for (const Execution::TableUse& use : execution.tables) {
     note_relation(use.table->oid);
     if (has_own_changes && catalog_) note_replaced_trees(*execution.catalog, use.table->oid);
@@ -123,7 +123,7 @@ void SerialReads::end_transaction() {
 
 CatalogPtr SerialReads::committed_catalog() {
   if (!runtime_.transaction.changed_catalog())
-    return runtime_.has_newest_catalog() ? runtime_.lend_catalog() : runtime_.latest_catalog();
+    return runtime_.has_newest_catalog() ? runtime_.shared_catalog() : runtime_.latest_catalog();
   txn::Transaction outsider(runtime_.services.database);
   return runtime_.services.catalogs.get(outsider, must(outsider.latest_snapshot()));
 }

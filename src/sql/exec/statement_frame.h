@@ -32,9 +32,8 @@ class Override {
 };
 
 struct CatalogView {
-  CatalogPtr catalog;
+  CatalogPtr catalog;       // With a count of its own, since every statement and frame copies it.
   std::uint64_t edits = 0;  // Zero for a committed version.
-  CatalogPtr lent;          // See Runtime::lend_catalog().
   // Only for a snapshot that may predate some of those edits: its catalog's version and the writes that it
   // sees.
   std::optional<std::pair<std::uint64_t, std::uint64_t>> only_for;

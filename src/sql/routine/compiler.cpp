@@ -60,8 +60,8 @@ Meaning::Meaning(const Runtime& runtime)
       role_(runtime.role_oid()) {}
 
 bool Meaning::holds_for(const Runtime& runtime) const {
-  return role_ == runtime.role_oid() && is_same(catalog_, runtime.shared_catalog()) &&
-         is_same(rights_, runtime.newer_rights()) && binding_ == runtime.settings.effects().binding;
+  return role_ == runtime.role_oid() && catalog_.is(runtime.shared_catalog()) &&
+         rights_.is(runtime.newer_rights()) && binding_ == runtime.settings.effects().binding;
 }
 
 std::span<const TriggerVariable> trigger_variables() {

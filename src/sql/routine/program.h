@@ -177,12 +177,12 @@ class Meaning {
  public:
   explicit Meaning(const Runtime& runtime);
   [[nodiscard]] bool holds_for(const Runtime& runtime) const;
-  [[nodiscard]] bool has_catalog(const CatalogPtr& catalog) const { return is_same(catalog_, catalog); }
+  [[nodiscard]] bool has_catalog(const CatalogPtr& catalog) const { return catalog_.is(catalog); }
   [[nodiscard]] bool is_obsolete() const { return catalog_.expired(); }
 
  private:
-  std::weak_ptr<const Catalog> catalog_;
-  std::weak_ptr<const Catalog> rights_;
+  WeakCatalog catalog_;
+  WeakCatalog rights_;
   std::string binding_;
   Oid role_;
 };

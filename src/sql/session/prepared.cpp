@@ -79,13 +79,13 @@ bool Plan::suits(const Value* values) {
 }
 
 void Plan::let_go_of_catalog() {
-  if (idle_catalog.expired()) idle_catalog = execution.catalog;
+  if (idle_catalog.expired()) idle_catalog = WeakCatalog(execution.catalog);
   execution.catalog.reset();
 }
 
 bool Plan::regain_catalog(Runtime& session) {
-  const bool is_sessions = is_same(idle_catalog, session.shared_catalog());
-  execution.catalog = is_sessions ? session.lend_catalog() : idle_catalog.lock();
+  const bool is_sessions = idle_catalog.is(session.shared_catalog());
+  execution.catalog = is_sessions ? session.shared_catalog() : idle_catalog.lock();
   return execution.catalog != nullptr;
 }
 
@@ -163,14 +163,13 @@ std::uint64_t Prepared::id() {
 }
 
 void Prepared::keep_description(const Plan& plan) {
-  described_catalog_ = plan.execution.catalog;
-  described_rights_ = plan.newer_rights;
+  described_catalog_ = WeakCatalog(plan.execution.catalog);
+  described_rights_ = WeakCatalog(plan.newer_rights);
   described_locks_ = plan.locks;
 }
 
 bool Prepared::was_described_as_for(const Runtime& runtime) const {
-  return is_same(described_catalog_, runtime.shared_catalog()) &&
-         is_same(described_rights_, runtime.newer_rights());
+  return described_catalog_.is(runtime.shared_catalog()) && described_rights_.is(runtime.newer_rights());
 }
 
 bool Prepared::lock_as_described(Runtime& runtime) const {

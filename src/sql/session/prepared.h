@@ -41,7 +41,7 @@ struct Plan {
   [[nodiscard]] bool regain_catalog(Runtime& session);
 
   Execution execution;
-  std::weak_ptr<const Catalog> idle_catalog;
+  WeakCatalog idle_catalog;
   std::uint64_t catalog_version = 0;
   PlannedStatement statement;
   std::vector<RelationLock> locks;
@@ -155,8 +155,8 @@ class Prepared {
   std::vector<std::unique_ptr<Plan>> idle_;
   std::shared_ptr<const KnownKeys> known_keys_;
 
-  std::weak_ptr<const Catalog> described_catalog_;
-  std::weak_ptr<const Catalog> described_rights_;
+  WeakCatalog described_catalog_;
+  WeakCatalog described_rights_;
   std::vector<RelationLock> described_locks_;
   Bytes key_;
   MemoryCharge memory_;
