@@ -31,7 +31,6 @@ class StatementTotals;
 struct SystemView;
 
 namespace routine {
-struct Program;
 class Programs;
 [[nodiscard]] std::shared_ptr<Programs> make_programs(MemoryBudget& budget);
 }  // namespace routine
@@ -360,8 +359,6 @@ class Runtime final : public Environment {
   std::function<bool(Oid table, txn::LockMode least)> has_cursor_on;
   std::function<std::vector<ListedCursor>()> list_cursors;
   StatementRunner* runner = nullptr;
-  std::map<std::pair<Oid, Oid>, std::weak_ptr<const routine::Program>>
-      recent_programs;              // See routine/programs.h.
   std::uint32_t routine_steps = 0;  // At all levels, to check for interrupts now and then.
   std::int32_t trigger_depth = 0;
   bool applies_row_change = false;

@@ -9,37 +9,40 @@ std::shared_ptr<Programs> make_programs(MemoryBudget& budget) { return std::make
 
 std::shared_ptr<const Program> Programs::get(Runtime& runtime, const Routine& routine, Oid trigger_table,
                                              TypeId settled) {
-  constexpr std::size_t kMostRemembered = 256;
   const Key key(routine.oid, trigger_table != 0 ? trigger_table : static_cast<Oid>(settled));
-  if (runtime.recent_programs.size() > kMostRemembered) runtime.recent_programs.clear();
-  std::shared_ptr<const Program> program = runtime.recent_programs[key].lock();
-  if (program && program->meaning.holds_for(runtime)) [[likely]]
-    return program;
-  program = find(runtime, key);
+  Shelf& own = by_thread_[thread_number() % by_thread_.size()];
+  if (std::shared_ptr<const Program> known = own.find(runtime, key)) [[likely]]
+    return known;
+  std::shared_ptr<const Program> program = all_.find(runtime, key);
   if (!program) {
     std::shared_ptr<Program> made = compile(runtime, instance_of(routine, settled), trigger_table);
     if (std::cmp_greater(made->memory.bytes(), limit_)) return made;
     add(key, made);
     made->memory.move_to(&account);
-    program = std::move(made);
+    return made;
   }
-  runtime.recent_programs[key] = program;
-  return program;
+  const MutexLock lock(own.mutex);
+  return own.programs.emplace(key, with_own_count(program))->second;
 }
 
-std::shared_ptr<const Program> Programs::find(const Runtime& runtime, Key key) {
-  const MutexLock lock(mutex_);
-  for (auto [at, end] = all_.equal_range(key); at != end; ++at) {
+std::shared_ptr<const Program> Programs::Shelf::find(const Runtime& runtime, Key key) {
+  const MutexLock lock(mutex);
+  for (auto at = programs.lower_bound(key); at != programs.end() && at->first == key; ++at) {
     if (at->second->meaning.holds_for(runtime)) return at->second;
   }
   return nullptr;
 }
 
 void Programs::add(Key key, std::shared_ptr<const Program> program) {
-  const MutexLock lock(mutex_);
-  std::erase_if(all_, [](const auto& entry) { return entry.second->meaning.is_obsolete(); });
-  if (is_full()) all_.clear();
-  all_.emplace(key, std::move(program));
+  // Or they would keep what is dropped below.
+  for (Shelf& shelf : by_thread_) {
+    const MutexLock lock(shelf.mutex);
+    shelf.programs.clear();
+  }
+  const MutexLock lock(all_.mutex);
+  std::erase_if(all_.programs, [](const auto& entry) { return entry.second->meaning.is_obsolete(); });
+  if (is_full()) all_.programs.clear();
+  all_.programs.emplace(key, std::move(program));
 }
 
 }  // namespace tideline::sql::routine

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "runtime/sync.h"
+#include "runtime/task.h"
 #include "sql/routine/program.h"
 
 namespace tideline::sql::routine {
@@ -21,12 +22,19 @@ class Programs {
  private:
   using Key = std::pair<Oid, Oid>;
 
-  std::shared_ptr<const Program> find(const Runtime& runtime, Key key);
+  struct alignas(64) Shelf {
+    [[nodiscard]] std::shared_ptr<const Program> find(const Runtime& runtime, Key key);
+
+    Mutex mutex;
+    std::multimap<Key, std::shared_ptr<const Program>> programs GUARDED_BY(mutex);
+  };
+
   void add(Key key, std::shared_ptr<const Program> program);
 
   const std::int64_t limit_;
-  Mutex mutex_;
-  std::multimap<Key, std::shared_ptr<const Program>> all_ GUARDED_BY(mutex_);
+  Shelf all_;
+  // The same programs with counts of their own, so that a call passes no memory between processors.
+  std::vector<Shelf> by_thread_ = std::vector<Shelf>(2 * cpu_count());
 };
 
 }  // namespace tideline::sql::routine
