@@ -49,6 +49,13 @@ Outcome<> require_body(const Message& message) {
   return {};
 }
 
+bool executes_unnamed_next(const Inbox& inbox) {
+  std::size_t offset = 0;
+  std::optional<Message> next = inbox.peek(offset);
+  if (next && next->type == kDescribe && next->body.starts_with('P')) next = inbox.peek(offset);
+  return next && next->type == kExecute && next->body.starts_with('\0');
+}
+
 }  // namespace
 
 Conversation::~Conversation() {
@@ -195,7 +202,9 @@ Outcome<> Conversation::dispatch(const Message& request) {
     case kBind:
       if (anticipated_ == 0) look_ahead(request.body);
       TRY(abort_on_error(bind_.decode(request.body)));
-      TRY(session_->bind(bind_.portal, bind_.statement, bind_.parameters, bind_.result_formats));
+      TRY(bind_.portal.empty() && executes_unnamed_next(link_.inbox())
+              ? session_->bind_to_execute(bind_.statement, bind_.parameters, bind_.result_formats)
+              : session_->bind(bind_.portal, bind_.statement, bind_.parameters, bind_.result_formats));
       replies_.bind_complete();
       return {};
     case kDescribe:

@@ -71,6 +71,13 @@ class Session {
   [[nodiscard]] virtual Outcome<> bind(std::string_view portal, std::string_view statement,
                                        std::span<const BoundParameter> parameters,
                                        std::span<const WireFormat> result_formats) = 0;
+  // The same for the unnamed portal, if its execute() has already arrived, and only describe_portal() may
+  // come first.
+  [[nodiscard]] virtual Outcome<> bind_to_execute(std::string_view statement,
+                                                  std::span<const BoundParameter> parameters,
+                                                  std::span<const WireFormat> result_formats) {
+    return bind("", statement, parameters, result_formats);
+  }
   // A hint that such a bind() will follow, perhaps `alone`. read_anticipated() then brings their rows into
   // the caches together, and not one by one while the session holds locks. None of these has another effect,
   // whatever the arguments.

@@ -28,6 +28,7 @@ class FakeEngine final : public sql::Engine {
   std::atomic<int> executed = 0;
   std::atomic<int> reads = 0;
   std::atomic<int> anticipated = 0;
+  std::atomic<int> bound_to_execute = 0;
 
   Result<> bootstrap(const std::string&, const std::string&, const std::string&) override { return {}; }
   Result<std::optional<sql::Role>> find_role(std::string_view name) override {
@@ -89,6 +90,11 @@ class FakeEngine final : public sql::Engine {
                    std::span<const sql::WireFormat>) override {
       parameter_ = parameters.empty() ? "" : parameters[0].bytes.value_or("null");
       return {};
+    }
+    Outcome<> bind_to_execute(std::string_view statement, std::span<const sql::BoundParameter> parameters,
+                              std::span<const sql::WireFormat> formats) override {
+      ++engine_.bound_to_execute;
+      return bind("", statement, parameters, formats);
     }
     void anticipate(std::string_view, std::span<const sql::BoundParameter>, bool) override {
       ++engine_.anticipated;

@@ -101,6 +101,23 @@ TEST(Protocol, LooksAheadOnceAtEachWholeMessage) {
   EXPECT_EQ(test.engine.anticipated, 7);
 }
 
+TEST(Protocol, ABindServesForItsExecutionOnlyIfNothingElseCanComeBetween) {
+  const auto bind = [](const std::string& portal) { return message('B', portal + Bytes(8, '\0')); };
+  const auto execute = [](const std::string& portal) { return message('E', portal + Bytes(5, '\0')); };
+  const std::vector<std::pair<Bytes, int>> cases = {{bind("") + execute(""), 1},
+                                                    {bind("") + message('D', "P\0"s) + execute(""), 1},
+                                                    {bind(""), 0},
+                                                    {bind("") + message('H') + execute(""), 0},
+                                                    {bind("") + message('D', "S\0"s) + execute(""), 0},
+                                                    {bind("") + execute("other") + execute(""), 0},
+                                                    {bind("other") + execute(""), 0}};
+  for (const auto& [requests, expected] : cases) {
+    Harness test(requests);
+    (void)test.converse();
+    EXPECT_EQ(test.engine.bound_to_execute, expected);
+  }
+}
+
 TEST(Protocol, TransactionsThatArriveTogetherShareOneWait) {
   const Bytes one = statement("a") + message('S');
   Harness test(one + one + one);

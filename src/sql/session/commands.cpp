@@ -299,7 +299,7 @@ std::optional<std::string> Commands::start(Portal& portal, bool among_others) {
     // Here and for FETCH, the name may have passed to another since the portal was bound.
     const std::shared_ptr<Prepared> described = portal.prepared;
     bind_arguments(portal, *node.execute_stmt);
-    portal.bind();
+    portal.bind(Portal::Start::kAtOnce);
     described->require_same_result(portal.plan());
     portal.start();
   } else if (NODE_IS(node, CALL_STMT)) {

@@ -31,7 +31,13 @@ class Connection final : public Session, private Movable {
   Outcome<StatementDescription> describe_statement(std::string_view statement) override;
   Outcome<> bind(std::string_view portal, std::string_view statement,
                  std::span<const BoundParameter> parameters,
-                 std::span<const WireFormat> result_formats) override;
+                 std::span<const WireFormat> result_formats) override {
+    return bind_for(Portal::Start::kLater, portal, statement, parameters, result_formats);
+  }
+  Outcome<> bind_to_execute(std::string_view statement, std::span<const BoundParameter> parameters,
+                            std::span<const WireFormat> result_formats) override {
+    return bind_for(Portal::Start::kAtOnce, "", statement, parameters, result_formats);
+  }
   void anticipate(std::string_view statement, std::span<const BoundParameter> parameters,
                   bool alone) override {
     read_ahead_.anticipate(statement, parameters, alone);
@@ -126,9 +132,11 @@ class Connection final : public Session, private Movable {
   void parse_again(std::shared_ptr<Prepared>& prepared, const Untold& untold);
   void keep_for_bind(std::shared_ptr<Prepared>& prepared, const Untold& untold);
   void forget_new_statement();
+  Outcome<> bind_for(Portal::Start start, std::string_view name, std::string_view statement,
+                     std::span<const BoundParameter> parameters, std::span<const WireFormat> result_formats);
   void bind_portal(std::string_view name, std::string_view statement,
                    const std::shared_ptr<Prepared>& prepared, std::span<const BoundParameter> parameters,
-                   std::span<const WireFormat> result_formats);
+                   std::span<const WireFormat> result_formats, Portal::Start start);
 
   // False if the text is SQL.
   bool run_replication_command(std::string_view text);

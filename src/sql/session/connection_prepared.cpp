@@ -129,7 +129,7 @@ Outcome<const std::vector<ColumnDescription>*> Connection::describe_portal(std::
 void Connection::bind_portal(std::string_view name, std::string_view statement,
                              const std::shared_ptr<Prepared>& prepared,
                              std::span<const BoundParameter> parameters,
-                             std::span<const WireFormat> result_formats) {
+                             std::span<const WireFormat> result_formats, Portal::Start start) {
   const std::vector<TypeId>& types = prepared->parameters.types;
   if (parameters.size() != types.size()) {
     throw SqlError(sqlstate::kProtocolViolation,
@@ -155,14 +155,14 @@ void Connection::bind_portal(std::string_view name, std::string_view statement,
   }
   if (prepared->plannable) {
     error_text_ = prepared->script->text();
-    portal.bind();
+    portal.bind(start);
   }
   end_preparing();
 }
 
-Outcome<> Connection::bind(std::string_view name, std::string_view statement,
-                           std::span<const BoundParameter> parameters,
-                           std::span<const WireFormat> result_formats) {
+Outcome<> Connection::bind_for(Portal::Start start, std::string_view name, std::string_view statement,
+                               std::span<const BoundParameter> parameters,
+                               std::span<const WireFormat> result_formats) {
   return guarded([&] {
     std::shared_ptr<Prepared>& prepared = use_statement(statement);
     const std::optional<Untold> untold = take_untold(statement);
@@ -170,14 +170,15 @@ Outcome<> Connection::bind(std::string_view name, std::string_view statement,
     if (std::optional<Told> told = std::exchange(told_, std::nullopt);
         told && told->statement == statement && told->arrival == runtime_.client.arrivals()) [[unlikely]] {
       as_described.emplace(runtime_, std::move(told->snapshot));
+      start = Portal::Start::kLater;  // That is a standby's snapshot, and the node may lead by now.
     }
     if (!untold || !prepared->plannable) {
       shared_.bring_home(prepared);
-      return bind_portal(name, statement, prepared, parameters, result_formats);
+      return bind_portal(name, statement, prepared, parameters, result_formats, start);
     }
     while (true) {
       try {
-        bind_portal(name, statement, prepared, parameters, result_formats);
+        bind_portal(name, statement, prepared, parameters, result_formats, start);
         if (prepared->was_described_as_for(runtime_)) return;
       } catch (const ResultChanged&) {  // NOLINT(bugprone-empty-catch): nobody saw the old one.
       }

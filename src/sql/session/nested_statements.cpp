@@ -175,7 +175,7 @@ class NestedStatements::Running final : public NestedStatement {
   bool bind(const NestedRequest& request) try {
     portal_.prepared = owner_.prepare(request);
     for (const Value value : request.values) portal_.parameters.push_back(value.copy_to(portal_.arena));
-    if (portal_.prepared->plannable) portal_.bind();
+    if (portal_.prepared->plannable) portal_.bind(Portal::Start::kAtOnce);
     return true;
   } catch (const ResultChanged&) {
     return false;
@@ -257,7 +257,9 @@ std::shared_ptr<Prepared> NestedStatements::prepare(const NestedRequest& request
     key[0] = 'V';
   }
   std::shared_ptr<Prepared> prepared = shared_.find(key);
-  if (prepared) (void)runtime_.take_snapshot();
+  // Otherwise the snapshot has the frame's catalog, or the portal finds out that it has not.
+  if (prepared && (request.is_stable || runtime_.mode.repeatable() || !runtime_.has_newest_catalog()))
+    (void)runtime_.take_snapshot();
   if (!prepared || !prepared->was_described_as_for(runtime_)) {
     const auto script = std::make_shared<Script>(request.text, runtime_.memory);
     if (script->statements().size() != 1)

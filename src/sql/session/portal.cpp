@@ -37,8 +37,10 @@ void require_none_attached(const Plan& plan) {
 
 }  // namespace
 
-void Portal::bind() {
+void Portal::bind(Start start) {
   find_plan();
+  // A domain's constraint may have called a function that wrote.
+  if (start == Start::kAtOnce && prepared->parameters.domains.empty()) return;
   if (!NODE_IS(*prepared->node, SELECT_STMT) || plan_->may_write()) plan_->execution.snapshot = {};
 }
 

@@ -19,8 +19,10 @@ class Portal {
   ~Portal() { clear(); }
 
   // Locks the statement's tables and finds its plan, made anew if need be. As in PostgreSQL, a query also
-  // takes its snapshot now, and a write when it starts.
-  void bind();
+  // takes its snapshot now, and a write when it starts. With kAtOnce nothing may happen in between, so
+  // the same locks and snapshot serve.
+  enum class Start : bool { kLater, kAtOnce };
+  void bind(Start start);
   // Opens its plan, having bound it unless that is done.
   void start();
   // For a statement that reads only the session's own state.

@@ -77,7 +77,7 @@ std::string TableFromQuery::run(Runtime& runtime, const Portal& portal) const {
   rows.prepared->parameters = portal.prepared->parameters;
   rows.parameters = portal.parameters;
   if (into_.skip_data != 0) {
-    rows.bind();
+    rows.bind(Portal::Start::kLater);
     create(runtime, rows.plan().statement.query->columns);
     return tag;
   }
