@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::size_t kBytesInMemory = 256 * kKiB;
 constexpr std::size_t kBytesKeptWhenEmpty = 4 * kKiB;
+constexpr std::size_t kFirstBytes = 500;
 constexpr std::size_t kCopiesWithFile = 3;  // Its writer and its reader each hold a block.
 
 QueuedEvent event_in(const SpillRecord& record) {
@@ -24,7 +25,7 @@ void EventList::add(const QueuedEvent& event) {
 }
 
 void EventList::make_room(std::size_t bytes) {
-  const std::size_t capacity = std::max(bytes, 2 * recent_.capacity());
+  const std::size_t capacity = std::max({bytes, 2 * recent_.capacity(), kFirstBytes});
   if (capacity > kBytesKeptWhenEmpty) memory_.resize(capacity * (file_ ? kCopiesWithFile : 1));
   recent_.reserve(capacity);
 }

@@ -174,6 +174,7 @@ class NestedStatements::Running final : public NestedStatement {
   // False if it waited for DDL that changed its columns. Nobody has been told those.
   bool bind(const NestedRequest& request) try {
     portal_.prepared = owner_.prepare(request);
+    portal_.parameters.reserve(request.values.size());
     for (const Value value : request.values) portal_.parameters.push_back(value.copy_to(portal_.arena));
     if (portal_.prepared->plannable) portal_.bind(Portal::Start::kAtOnce);
     return true;
@@ -248,7 +249,7 @@ bool NestedStatements::is_using(Oid table, txn::LockMode least) const {
 }
 
 std::shared_ptr<Prepared> NestedStatements::prepare(const NestedRequest& request) {
-  Bytes key;
+  Bytes key = std::move(spare_key_);  // Describing may run other statements.
   SharedStatements::key_of_parse(runtime_, request.text, request.types, key);
   if (const std::span uses = request.variables.uses; !uses.empty() && !key.empty()) {
     key.append(1, '\0').append(bytes_of(request.variables.conflict));  // No text has a zero byte.
@@ -271,6 +272,7 @@ std::shared_ptr<Prepared> NestedStatements::prepare(const NestedRequest& request
     commands_.describe(*prepared);
     if (prepared->plannable) shared_.offer(key, prepared, *script, false);
   }
+  spare_key_ = std::move(key);
   if (request.is_stable && !(prepared->plannable && NODE_IS(*prepared->node, SELECT_STMT)))
     throw not_stable();
   if (const std::size_t used = prepared->parameters.types.size(); used > request.values.size())

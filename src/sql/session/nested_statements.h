@@ -43,6 +43,7 @@ class NestedStatements final : public StatementRunner {
   std::function<void(bool committed_write)> on_new_transaction_;
   std::vector<Running*> open_;
   std::uint64_t begun_ = 0;
+  Bytes spare_key_;
 };
 
 }  // namespace tideline::sql

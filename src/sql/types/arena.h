@@ -40,9 +40,9 @@ class Arena {
 
   // Frees everything, but keeps one modest block. Cheap enough to call for each row.
   void reset() {
-    if (blocks_.size() > 1 || reserved_bytes() > kMaxKeptBytes) [[unlikely]]
+    if (!earlier_.empty() || reserved_bytes() > kMaxKeptBytes) [[unlikely]]
       release_blocks();
-    next_ = blocks_.empty() ? nullptr : blocks_.back().get();
+    next_ = last_.get();
   }
   [[nodiscard]] std::size_t reserved_bytes() const { return reserved_.bytes(); }
 
@@ -53,7 +53,10 @@ class Arena {
   void release_blocks();
   void swap(Arena& other) noexcept;
 
-  std::vector<std::unique_ptr<char[]>> blocks_;  // NOLINT(*-avoid-c-arrays)
+  using Block = std::unique_ptr<char[]>;  // NOLINT(*-avoid-c-arrays)
+
+  Block last_;
+  std::vector<Block> earlier_;
   char* next_ = nullptr;
   char* end_ = nullptr;
   MemoryCharge reserved_;

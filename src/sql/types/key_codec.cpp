@@ -11,6 +11,7 @@
 #include "sql/types/json.h"
 #include "sql/types/json_items.h"
 #include "sql/types/numeric.h"
+#include "sql/types/short_bytes.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -31,11 +32,10 @@ void invert_from(std::size_t start, Bytes& out) {
 void append_integer(std::int64_t value, Bytes& out) {
   const auto bits = static_cast<std::uint64_t>(value);
   const auto length = static_cast<int>(std::bit_width(value < 0 ? ~bits : bits) + 7) / 8;
-  out += static_cast<char>(value < 0 ? kZeroTag - 1 - length : kZeroTag + length);
-  if (length == 0) return;
-  const std::size_t start = out.size();
-  out.append(bytes_of(std::byteswap(bits << 8 * (8 - length))))
-      .erase(start + static_cast<std::size_t>(length));
+  ShortBytes key;
+  key.put(static_cast<char>(value < 0 ? kZeroTag - 1 - length : kZeroTag + length));
+  key.put(length == 0 ? 0 : std::byteswap(bits << 8 * (8 - length)));
+  out.append(key.view().data(), 1 + static_cast<std::size_t>(length));
 }
 
 void append_float(double value, Bytes& out) {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "sql/error.h"
+#include "sql/types/short_bytes.h"
 
 namespace tideline::sql {
 namespace {
@@ -27,9 +28,11 @@ void set_null(std::size_t column, char* bitmap) {
 void put_numeric(Value value, Bytes& out) {
   Encoder to(out);
   if (!value.has_bytes()) {
-    to.put_varint(kWordNumericBytes)
+    ShortBytes word;
+    word.put_varint(kWordNumericBytes)
         .put(static_cast<std::uint8_t>(value.decimal_scale()))
         .put(value.as_integer());
+    to.put_raw(word.view());
   } else if (value.as_bytes().size() == kWordNumericBytes) {
     to.put_varint(kWordNumericBytes + 1).put_raw(value.as_bytes()).put('\0');
   } else {

@@ -9,6 +9,7 @@
 #include "sql/types/interval.h"
 #include "sql/types/json_items.h"
 #include "sql/types/numeric.h"
+#include "sql/types/short_bytes.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -97,16 +98,17 @@ bool identical(Value left, Value right) {
 }
 
 void pack_value(Value value, Bytes& out) {
-  Encoder to(out);
-  if (value.is_null()) {
-    to.put(Packed::kNull);
-  } else if (value.has_bytes()) {
-    to.put(Packed::kBytes).put_sized(value.as_bytes());
+  if (value.is_null()) return out.push_back(static_cast<char>(Packed::kNull));
+  ShortBytes head;
+  if (value.has_bytes()) {
+    head.put(Packed::kBytes).put_varint(value.as_bytes().size());
   } else if (value.decimal_scale() == 0) {
-    to.put(Packed::kWord).put(value.as_integer());
+    head.put(Packed::kWord).put(value.as_integer());
   } else {
-    to.put(Packed::kScaledWord).put(value.as_integer()).put_varint(value.decimal_scale());
+    head.put(Packed::kScaledWord).put(value.as_integer()).put_varint(value.decimal_scale());
   }
+  out += head.view();
+  if (value.has_bytes()) out += value.as_bytes();
 }
 
 Value unpack_value(Decoder& in) {
