@@ -136,7 +136,7 @@ class Change {
   void merge_runs();
   [[nodiscard]] std::size_t prepare_edits();  // Gives their size.
   Lsn fill(const Reservation& place, RecordKind kind, ByteView note, std::size_t edit_bytes);
-  template <class Out>
+  template <bool kWithRuns, class Out>
   void encode(Out& out);
 
   PageCache& cache_;

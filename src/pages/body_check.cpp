@@ -30,14 +30,15 @@ std::uint32_t sum_of_words(const char* page, std::size_t begin, std::size_t end)
 
 #ifdef __x86_64__
 // Narrower vectors cannot multiply whole words.
-[[gnu::target("avx512dq")]] std::uint32_t sum_of_body_by_vectors(const char* page) {
+[[gnu::target("avx512dq")]] std::uint32_t sum_by_vectors(const char* page, std::size_t begin,
+                                                         std::size_t end) {
   using Words = std::uint64_t __attribute__((vector_size(64)));
-  constexpr std::size_t kWholeBytes = kPageBodyBytes / sizeof(Words) * sizeof(Words);
-  Words places = Words{0, 1, 2, 3, 4, 5, 6, 7} * (kWordBytes * kPlaceFactor);
+  std::size_t at = begin / kWordBytes * kWordBytes;
+  Words places = (Words{0, 1, 2, 3, 4, 5, 6, 7} * kWordBytes + at) * kPlaceFactor;
   Words sums{};
-  for (std::size_t at = 0; at < kWholeBytes; at += sizeof(Words), places += sizeof(Words) * kPlaceFactor)
+  for (; at + sizeof(Words) <= end; at += sizeof(Words), places += sizeof(Words) * kPlaceFactor)
     add_hashes(sums, page + sizeof(PageHeader) + at, places);
-  std::uint64_t sum = sum_of_words(page, kWholeBytes, kPageBodyBytes);
+  std::uint64_t sum = sum_of_words(page, at, end);
   for (std::size_t lane = 0; lane < sizeof(Words) / kWordBytes; ++lane) sum += sums[lane];
   return static_cast<std::uint32_t>(sum);
 }
@@ -62,15 +63,15 @@ std::uint32_t stated_check(const Edit& edit) {
 }
 
 std::uint32_t body_check_share(const char* page, std::size_t begin, std::size_t end) {
+#ifdef __x86_64__
+  constexpr std::size_t kLeastForVectors = 256;
+  if (end >= begin + kLeastForVectors && __builtin_cpu_supports("avx512dq"))
+    return sum_by_vectors(page, begin, end);
+#endif
   return sum_of_words(page, begin, end);
 }
 
-std::uint32_t compute_body_check(const char* page) {
-#ifdef __x86_64__
-  if (__builtin_cpu_supports("avx512dq")) return sum_of_body_by_vectors(page);
-#endif
-  return sum_of_words(page, 0, kPageBodyBytes);
-}
+std::uint32_t compute_body_check(const char* page) { return body_check_share(page, 0, kPageBodyBytes); }
 
 std::uint32_t body_check_of(const char* page) {
   if (!keeps_check(page)) return compute_body_check(page);
@@ -89,9 +90,9 @@ std::uint32_t kept_body_check(char* page) {
 void patch_checked_body(char* page, std::size_t offset, ByteView bytes) {
   if (!keeps_check(page)) return patch_body(page, offset, bytes);
   const std::size_t end = offset + bytes.size();
-  const std::uint32_t others = body_check_of(page) - sum_of_words(page, offset, end);
+  const std::uint32_t others = body_check_of(page) - body_check_share(page, offset, end);
   patch_body(page, offset, bytes);
-  keep_check(page, others + sum_of_words(page, offset, end));
+  keep_check(page, others + body_check_share(page, offset, end));
 }
 
 void forget_body_check(char* page) {

@@ -36,6 +36,27 @@ class Placer {
   std::size_t size_ = 0;
 };
 
+// Whole pages and long values are compared so many bytes at a time.
+constexpr std::size_t kStretchBytes = 32;
+using Quad = std::uint32_t __attribute__((vector_size(kStretchBytes / 2)));
+
+template <class Vector>
+bool is_zero(Vector lanes) {
+  const auto [low, high] = std::bit_cast<std::array<std::uint64_t, 2>>(lanes);
+  return (low | high) == 0;
+}
+
+bool are_equal(const char* one, const char* other) {
+  return is_zero((load<Quad>(one) ^ load<Quad>(other)) |
+                 (load<Quad>(one + sizeof(Quad)) ^ load<Quad>(other + sizeof(Quad))));
+}
+
+// In every four bytes.
+bool all_differ(const char* one, const char* other) {
+  return is_zero((load<Quad>(one) == load<Quad>(other)) |
+                 (load<Quad>(one + sizeof(Quad)) == load<Quad>(other + sizeof(Quad))));
+}
+
 ByteView stretch_of(const Frame& frame, std::size_t begin, std::size_t end) {
   return {page_body(frame.page) + begin, end - begin};
 }
@@ -66,7 +87,10 @@ void Change::find_differences(std::uint16_t page, std::size_t offset, ByteView w
     return load<std::uint64_t>(present + at) ^ load<std::uint64_t>(wanted.data() + at);
   };
   for (std::size_t at = 0;;) {
-    while (at + 8 <= size && difference(at) == 0) at += 8;
+    while (at + 8 <= size && difference(at) == 0) {
+      at += 8;
+      while (at + kStretchBytes <= size && are_equal(present + at, wanted.data() + at)) at += kStretchBytes;
+    }
     if (at + 8 <= size) {
       at += std::countr_zero(difference(at)) / 8;
     } else {
@@ -74,7 +98,10 @@ void Change::find_differences(std::uint16_t page, std::size_t offset, ByteView w
     }
     if (at == size) return;
     const std::size_t begin = at;
-    while (at + 8 <= size && difference(at) != 0) at += 8;
+    while (at + 8 <= size && difference(at) != 0) {
+      at += 8;
+      while (at + kStretchBytes <= size && all_differ(present + at, wanted.data() + at)) at += kStretchBytes;
+    }
     if (at + 8 > size) at = size;
     std::size_t end = at;
     while (present[end - 1] == wanted[end - 1]) --end;
@@ -124,7 +151,7 @@ void Change::merge_runs() {
   runs_.resize(last + 1);
 }
 
-template <class Out>
+template <bool kWithRuns, class Out>
 void Change::encode(Out& out) {
   const Run* run = runs_.data();
   for (const Page& page : touched()) {
@@ -133,7 +160,7 @@ void Change::encode(Out& out) {
     put_edit_head(out, frame.id.load(std::memory_order_relaxed), stated_body_crc(frame.page), page.cleared,
                   page.run_bytes + (page.cleared ? 0 : kBodyCheckBytes));
     if (!page.cleared) put_body_check(out, kept_body_check(frame.page));
-    for (const Run* const past = run + page.run_count; run != past; ++run)
+    for (const Run* const past = run + page.run_count; kWithRuns && run != past; ++run)
       put_run(out, run->begin, stretch_of(frame, run->begin, run->end));
   }
   if (included_ == nullptr) return;
@@ -164,16 +191,16 @@ std::size_t Change::prepare_edits() {
         page.frame->dirty() ? page.frame->changed : parts.table.begin_edit(*page.frame, parts.log.end());
     if (page.cleared) changed.add_all();
   }
+  Placer<false> measured;
   for (const Run run : runs_) {
     Page& page = pages_[run.page];
     page.frame->changed.add(run.begin, run.end);
-    Placer<false> measured;
+    const std::size_t before = measured.size();
     put_run(measured, run.begin, stretch_of(*page.frame, run.begin, run.end));
-    page.run_bytes += measured.size();
+    page.run_bytes += measured.size() - before;
     ++page.run_count;
   }
-  Placer<false> measured;
-  encode(measured);
+  encode<false>(measured);
   return measured.size();
 }
 
@@ -182,7 +209,7 @@ Lsn Change::fill(const Reservation& place, RecordKind kind, ByteView note, std::
   if (stamped_ != nullptr) patch_checked_body(stamped_->page, stamp_offset_, bytes_of(place.end));
   parts.log.fill(place, kind, note, [this, &place](char* start) {
     Placer<true> out(start);
-    encode(out);
+    encode<true>(out);
     if (page_count_ != 1 || !pages_[0].cleared || included_ != nullptr) return;
     Decoder edits({start, out.size()});
     if (cache_.parts().logged.suits({Edit::decode(edits).value_or(Edit()), place.start, place.end}))
