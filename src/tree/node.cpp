@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kMaxSlackBytes = 16;
 
 // The first eight bytes, padded with zeros, as a number that orders as they do.
-inline std::uint64_t head_of(ByteView key) {
+[[gnu::always_inline]] inline std::uint64_t head_of(ByteView key) {
   const std::size_t size = key.size();
   // A short key is covered by pieces that may overlap.
   const auto piece = [&]<class Word>(Word, std::size_t at) {
@@ -118,10 +118,15 @@ std::size_t TreeNode::used_bytes() const {
 std::span<const std::uint16_t> TreeNode::sorted(EntryOrder& order, ByteView from, ByteView until) const {
   if (from <= low()) from = {};
   if (!high().empty() && high() <= until) until = {};
+  const std::uint64_t first_head = head_of(from);
+  const std::uint64_t last_head = until.empty() ? UINT64_MAX : head_of(until);
   std::size_t size = 0;
   for (std::size_t index = 0, entries = count(); index < entries; ++index) {
-    if (!from.empty() && before(key(index), from)) continue;
-    if (!until.empty() && !before(key(index), until)) continue;
+    const ByteView each = key(index);
+    const std::uint64_t head = head_of(each);
+    if (head < first_head || head > last_head || (head == first_head && each < from) ||
+        (head == last_head && !until.empty() && each >= until))
+      continue;
     order[size++] = static_cast<std::uint16_t>(index);
   }
   // A split leaves its halves in order, so only what came later needs sorting.
@@ -152,12 +157,16 @@ void TreeNode::warm_slots() const {
 
 std::optional<std::size_t> TreeNode::find(ByteView wanted) const {
   const std::uint16_t hash = hash_of(wanted);
+  const auto matches_in = [&](std::size_t first) {
+    const char* const group = body_ + slot_offset(kFenceSlots + first);
+    return std::bit_cast<Eight>((load<Eight>(group) == hash) | (load<Eight>(group + sizeof(Eight)) == hash) |
+                                (load<Eight>(group + 2 * sizeof(Eight)) == hash));
+  };
+  // An offset or a size that equals the hash, or what lies past the last slot, costs only a closer look.
+  static_assert(slot_offset(kFenceSlots + kMaxEntries + kGroupSlots) <= kPageBodyBytes);
   for (std::size_t first = 0, entries = count(); first < entries; first += kGroupSlots) {
-    if (first + kGroupSlots <= entries) {
-      const auto matches = std::bit_cast<std::array<std::uint64_t, 2>>(
-          field_of_group<offsetof(Slot, digest)>(body_ + slot_offset(kFenceSlots + first)) == hash);
-      if ((matches[0] | matches[1]) == 0) continue;
-    }
+    const auto matches = std::bit_cast<std::array<std::uint64_t, 2>>(matches_in(first));
+    if ((matches[0] | matches[1]) == 0) continue;
     for (std::size_t index = first; index < std::min(first + kGroupSlots, entries); ++index) {
       if (slot(kFenceSlots + index).digest == hash && key(index) == wanted) return index;
     }
