@@ -293,6 +293,9 @@ class Transaction {
   // False when absent. `key` may be the row's own.
   [[nodiscard]] Result<bool> get(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row,
                                  Fetch fetch = Fetch::kValues, Columns used = kAllColumns);
+  // True only if get() would find a row that this transaction has inserted, and so holds. It reads no page,
+  // and knows only of the last few.
+  [[nodiscard]] bool has_just_inserted(const Snapshot& snapshot, TreeId tree, ByteView key) const;
   // For a reader that uses the row's header: under kSerializable any later version makes its read untrue.
   void note_version_read(const Snapshot& snapshot, TreeId tree, ByteView key);
   // Whether a later write, committed or not, gave the row that the snapshot sees another key.

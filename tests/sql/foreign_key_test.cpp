@@ -27,6 +27,22 @@ TEST_F(ForeignKeyTest, AHotParentMakesNoChildWait) {
           {"UPDATE accounts SET code = 5 WHERE id = 1", "55P03"}});
 }
 
+TEST_F(ForeignKeyTest, AParentThatWasJustInsertedCountsOnlyWhileItIsThere) {
+  const std::string_view child = "INSERT INTO entries VALUES (1, 7)";
+  for (const std::string_view loss :
+       {"ROLLBACK TO a", "DELETE FROM accounts WHERE id = 7", "DELETE FROM accounts",
+        "UPDATE accounts SET id = 8 WHERE id = 7", "TRUNCATE accounts, entries",
+        "ROLLBACK; BEGIN; INSERT INTO entries SELECT n, 1 FROM generate_series(2, 9) n"}) {
+    given("BEGIN; SAVEPOINT a; INSERT INTO accounts VALUES (7, 7)");
+    given(loss);
+    EXPECT_EQ(sql(child), "23503") << loss;
+    given("ROLLBACK");
+  }
+  given("BEGIN; INSERT INTO accounts VALUES (7, 7)");
+  EXPECT_EQ(sql(child), "INSERT 0 1");
+  EXPECT_EQ(sql("INSERT INTO entries VALUES (2, 8)"), "23503");
+}
+
 TEST_F(ForeignKeyTest, ASecondUpdateOfAChildHoldsItsParent) {
   given("INSERT INTO entries SELECT n, 1 + n / 100 FROM generate_series(1, 100) n");
   given("ALTER TABLE entries ADD memo text");
