@@ -86,7 +86,7 @@ class BatchWriter {
     const std::size_t first = done_;
     const bool copied = done_ + kWritesWorthACopy < writes_.size() &&
                         leaf.node().covers({writes_[done_ + kWritesWorthACopy].key});
-    if (copied) std::copy_n(leaf.latch.body(), image_.size(), image_.data());
+    if (copied) std::memcpy(image_.data(), leaf.latch.body(), image_.size());
     Change change(tree_.cache());
     NodeEditor node = copied ? NodeEditor(image_) : NodeEditor(change, leaf.latch);
     records_.clear();

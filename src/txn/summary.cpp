@@ -32,18 +32,24 @@ bool skip_and_see_drop(Decoder& in) {
 // The listed writes. If there were more: the total, then the number of kinds among the rest and those kinds,
 // which 0.3.0 did not write. The log's format version covers it.
 void SummaryBuilder::add(TreeId tree, Operation operation, ByteView key) {
-  if (left_out_.contains(tree)) return;
   const std::uint64_t head = head_of(serial_of(tree), operation);
+  if (head == last_later_head_) {
+    ++writes_;
+    return;
+  }
+  if (left_out_.contains(tree)) return;
   if (++writes_ <= CommitSummary::kMaxWrites) return put_write(bytes_, head, key);
   const bool keeps_key =
       operation == Operation::kDropTree ||
       (tree == catalog_tree(0) && later_kinds_.size() < CommitSummary::kMaxLaterCatalogKeys);
   later_kinds_.try_emplace({head, Bytes(keeps_key ? key : ByteView())}, writes_);
+  if (!keeps_key) last_later_head_ = head;
 }
 
 void SummaryBuilder::truncate(Mark to) {
   if (writes_ > CommitSummary::kMaxWrites)
     std::erase_if(later_kinds_, [&](const auto& kind) { return kind.second > to.writes; });
+  last_later_head_.reset();
   bytes_.resize(to.bytes);
   writes_ = to.writes;
   unlisted_ = false;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <vector>
@@ -55,7 +56,10 @@ class SummaryBuilder {
   };
 
   // For all later transactions too.
-  void leave_out(TreeId tree) { left_out_.insert(tree); }
+  void leave_out(TreeId tree) {
+    left_out_.insert(tree);
+    last_later_head_.reset();
+  }
   // Counts unless the transaction has writes to list.
   void mark_as_unlisted() { unlisted_ = true; }
   void add(TreeId tree, Operation operation, ByteView key);
@@ -68,6 +72,7 @@ class SummaryBuilder {
   std::set<TreeId> left_out_;
   // The number of each one's first write, by tree and operation, and key.
   std::map<std::pair<std::uint64_t, Bytes>, std::uint64_t> later_kinds_;
+  std::optional<std::uint64_t> last_later_head_;  // One that is among those already.
   Bytes bytes_;
   std::uint64_t writes_ = 0;
   bool unlisted_ = false;

@@ -84,6 +84,8 @@ std::string fault_of_value(const RefusedLine& line) {
 
 bool is_ambiguous_date(std::string_view text) {
   constexpr unsigned kMonths = 12;
+  // Every row of a load comes here, and most begin with the year.
+  if (text.size() > 2 && is_digit(text[0]) && is_digit(text[1]) && is_digit(text[2])) return false;
   text = trim_spaces(text);
   std::array<unsigned, 2> numbers{};
   for (unsigned& number : numbers) {

@@ -93,6 +93,11 @@ std::optional<std::string_view> LineSplitter::next_line() {
 }
 
 std::string_view LineSplitter::take_line(std::size_t length) {
+  if (const ByteView rest = input_.available(); rest[length] == '\n' && ending_.starts_with('\n'))
+      [[likely]] {
+    input_.consume(length + 1);
+    return {rest.data(), length};
+  }
   const bool pair = input_.available()[length] == '\r' && ending_ != "\r" && input_.fill(length + 2) &&
                     input_.available()[length + 1] == '\n';
   const std::string_view ending = input_.available().substr(length, pair ? 2 : 1);
@@ -148,20 +153,23 @@ void LineSplitter::split(std::string_view line, std::size_t most, Arena& arena,
                          std::vector<CopyField>& fields) const {
   fields.clear();
   char* decoded = nullptr;  // Room for all fields that need decoding.
-  for (std::string_view rest = line; fields.size() < most; rest.remove_prefix(1)) {
-    const std::size_t end = field_specials_.find(rest);
-    if (end == rest.size() || rest[end] == options_.delimiter) {
-      fields.push_back({rest.substr(0, end), rest.substr(0, end) == options_.null});
-      rest.remove_prefix(end);
+  for (std::size_t count = 0, start = 0; count < most; ++count) {
+    std::size_t end = field_specials_.find(line, start);
+    CopyField& field = fields.emplace_back();
+    field.text = {line.data() + start, end - start};
+    if (end == line.size() || line[end] == options_.delimiter) [[likely]] {
+      field.is_null = field.text == options_.null;
     } else {
+      std::string_view rest = line.substr(start);
       if (decoded == nullptr) decoded = arena.allocate(rest.size());
-      const char* start = rest.data();
-      const std::string_view text = options_.csv() ? unquote(rest, decoded) : unescape(rest, decoded);
-      decoded += text.size();
-      fields.push_back({text, std::string_view(start, rest.data()) == options_.null});
-      if (!options_.csv() && !fields.back().is_null) check_utf8(text);  // Escapes can make any byte.
+      field.text = options_.csv() ? unquote(rest, decoded) : unescape(rest, decoded);
+      decoded += field.text.size();
+      end = line.size() - rest.size();
+      field.is_null = line.substr(start, end - start) == options_.null;
+      if (!options_.csv() && !field.is_null) check_utf8(field.text);  // Escapes can make any byte.
     }
-    if (rest.empty()) return;
+    if (end == line.size()) return;
+    start = end + 1;
   }
 }
 

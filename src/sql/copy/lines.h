@@ -17,7 +17,7 @@ class CopyInput {
  public:
   explicit CopyInput(CopySource source) : source_(std::move(source)) {}
 
-  [[nodiscard]] ByteView available() const { return ByteView(buffer_).substr(start_); }
+  [[nodiscard]] ByteView available() const { return {buffer_.data() + start_, buffer_.size() - start_}; }
   // Waits until that much is available, which ends earlier views. False if the input ends first.
   bool fill(std::size_t size) { return size <= buffer_.size() - start_ || fill_slowly(size); }
   void consume(std::size_t size) { start_ += size; }

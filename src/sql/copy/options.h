@@ -1,6 +1,7 @@
 // The options of a COPY statement, checked as PostgreSQL checks them.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <tuple>
 
@@ -35,29 +36,46 @@ struct CopyOptions {
 template <std::size_t Count>
 class ByteSet {
  public:
-  explicit ByteSet(std::array<char, Count> members) : members_(members) {}
+  explicit ByteSet(std::array<char, Count> members) {
+    std::ranges::transform(members, members_.begin(), [](char member) { return Member{Block{} + member}; });
+  }
 
   // The position of the first member at or after `from`, or the size of the text.
   [[nodiscard]] std::size_t find(std::string_view text, std::size_t from = 0) const {
-    using Block = char __attribute__((vector_size(16)));
-    for (; from + sizeof(Block) <= text.size(); from += sizeof(Block)) {
-      const auto block = load<Block>(&text[from]);
-      const auto hits = std::apply([block](auto... member) { return ((block == member) | ...); }, members_);
-      const auto [low, high] = std::bit_cast<std::array<std::uint64_t, 2>>(hits);
-      if ((low | high) != 0)
-        return from +
-               static_cast<std::size_t>(low != 0 ? std::countr_zero(low) : 64 + std::countr_zero(high)) / 8;
+    if (text.size() < sizeof(Block)) {
+      while (from < text.size() && !has(text[from])) ++from;
+      return from;
     }
-    while (from < text.size() && !has(text[from])) ++from;
+    while (from < text.size()) {
+      // The last block may overlap what has been searched.
+      const std::size_t start = std::min(from, text.size() - sizeof(Block));
+      if (const std::uint64_t hits = hits_in(load<Block>(&text[start])) >> kBitsOfHit * (from - start);
+          hits != 0)
+        return from + static_cast<std::size_t>(std::countr_zero(hits)) / kBitsOfHit;
+      from = start + sizeof(Block);
+    }
     return from;
   }
 
  private:
+  using Block = char __attribute__((vector_size(16)));
+  struct Member {
+    Block repeated;
+  };
+  static constexpr std::size_t kBitsOfHit = 4;
+
+  [[nodiscard]] std::uint64_t hits_in(Block block) const {
+    const auto hits =
+        std::apply([block](auto... member) { return ((block == member.repeated) | ...); }, members_);
+    using Pairs = std::uint16_t __attribute__((vector_size(16)));
+    using Halved = std::uint8_t __attribute__((vector_size(8)));
+    return std::bit_cast<std::uint64_t>(__builtin_convertvector(std::bit_cast<Pairs>(hits) >> 4, Halved));
+  }
   [[nodiscard]] bool has(char c) const {
-    return std::apply([c](auto... member) { return ((c == member) || ...); }, members_);
+    return std::apply([c](auto... member) { return ((c == member.repeated[0]) || ...); }, members_);
   }
 
-  std::array<char, Count> members_;
+  std::array<Member, Count> members_{};
 };
 
 }  // namespace tideline::sql

@@ -332,7 +332,7 @@ class DatetimeParser {
 };
 
 // The number in two digits, or one too large for any field.
-int pair_at(std::string_view text, std::size_t at) {
+[[gnu::always_inline]] inline int pair_at(std::string_view text, std::size_t at) {
   return is_digit(text[at]) && is_digit(text[at + 1]) ? 10 * (text[at] - '0') + (text[at + 1] - '0') : 10'000;
 }
 

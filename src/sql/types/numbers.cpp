@@ -100,15 +100,14 @@ void take_digits(std::string_view& text, int base, std::string& digits) {
   text.remove_prefix(at);
 }
 
-std::int64_t parse_integer(TypeId type, std::string_view text) {
-  const auto in_range = [type](Int128 value) {
-    if (type == TypeId::kInt8) return fits<std::int64_t>(value);
-    return type == TypeId::kInt4 ? fits<std::int32_t>(value) : fits<std::int16_t>(value);
-  };
-  std::int64_t plain = 0;
-  const auto [end, failure] = std::from_chars(text.begin(), text.end(), plain);
-  if (failure == std::errc() && end == text.end() && in_range(plain)) return plain;
+namespace {
 
+bool is_in_range(TypeId type, Int128 value) {
+  if (type == TypeId::kInt8) return fits<std::int64_t>(value);
+  return type == TypeId::kInt4 ? fits<std::int32_t>(value) : fits<std::int16_t>(value);
+}
+
+[[gnu::noinline]] std::int64_t parse_any_integer(TypeId type, std::string_view text) {
   std::string_view rest = trim_spaces(text);
   const bool negative = take_sign(rest);
   const int base = take_base(rest);
@@ -118,16 +117,32 @@ std::int64_t parse_integer(TypeId type, std::string_view text) {
   bool overflow = false;
   for (std::size_t i = 0; i < digits.size() && !overflow; ++i) {
     // Like PostgreSQL, notice overflow before junk only if it happens ahead of the last digit.
-    overflow = !in_range(-value * base);
+    overflow = !is_in_range(type, -value * base);
     value = value * base + hex_digit(digits[i]);
   }
   if (!overflow && (digits.empty() || !rest.empty())) throw invalid_input(info_of(type).sql_name, text);
   if (negative) value = -value;
-  if (overflow || !in_range(value)) {
+  if (overflow || !is_in_range(type, value)) {
     throw SqlError(sqlstate::kNumericOutOfRange, "value \"{}\" is out of range for type {}", text,
                    info_of(type).sql_name);
   }
   return static_cast<std::int64_t>(value);
+}
+
+}  // namespace
+
+std::int64_t parse_integer(TypeId type, std::string_view text) {
+  constexpr std::size_t kMostDigits = 19;  // So many fit in 64 bits without a sign.
+  const bool negative = text.starts_with('-');
+  const std::string_view digits = negative ? text.substr(1) : text;
+  if (digits.empty() || digits.size() > kMostDigits) return parse_any_integer(type, text);
+  std::uint64_t magnitude = 0;
+  for (const char digit : digits) {
+    if (!is_digit(digit)) return parse_any_integer(type, text);
+    magnitude = 10 * magnitude + static_cast<unsigned>(digit - '0');
+  }
+  const Int128 value = negative ? -Int128{magnitude} : Int128{magnitude};
+  return is_in_range(type, value) ? static_cast<std::int64_t>(value) : parse_any_integer(type, text);
 }
 
 void write_integer(std::int64_t value, Bytes& out) {

@@ -69,6 +69,11 @@ std::string enclose(std::string_view text, char quote) {
 }  // namespace
 
 void check_utf8(std::string_view text) {
+  // Most texts are plain. The last word overlaps those before it.
+  if (text.size() >= 8 && is_plain_ascii(load<std::uint64_t>(text.data() + text.size() - 8))) {
+    while (text.size() > 8 && is_plain_ascii(load<std::uint64_t>(text.data()))) text.remove_prefix(8);
+    if (text.size() <= 8) return;
+  }
   while (!text.empty()) {
     if (text.size() >= 8 && is_plain_ascii(load<std::uint64_t>(text.data()))) {
       text.remove_prefix(8);
