@@ -1,4 +1,5 @@
 // Reading single rows.
+#include "base/cache_lines.h"
 #include "tree/unread_leaf.h"
 #include "txn/history.h"
 #include "txn/state.h"
@@ -77,6 +78,8 @@ Result<std::optional<std::uint64_t>> Transaction::updates_since(const Snapshot& 
   if (!TRY(state_->copy_newest(snapshot.view(), tree, seen.key, seen.leaf, newest))) return std::nullopt;
   return RowHistory(state_->reader, snapshot.view()).count_updates(header_of(newest.stored), seen.header);
 }
+
+void Transaction::warm() const { warm_lines({reinterpret_cast<const char*>(state_.get()), sizeof *state_}); }
 
 void Transaction::expect(TreeId tree, ByteView key, std::size_t known_bytes) {
   state_->hints.expect(tree, key, known_bytes);

@@ -296,6 +296,8 @@ class Transaction {
   // True only if get() would find a row that this transaction has inserted, and so holds. It reads no page,
   // and knows only of the last few.
   [[nodiscard]] bool has_just_inserted(const Snapshot& snapshot, TreeId tree, ByteView key) const;
+  // Starts loading its own state into the processor's cache.
+  void warm() const;
   // For a reader that uses the row's header: under kSerializable any later version makes its read untrue.
   void note_version_read(const Snapshot& snapshot, TreeId tree, ByteView key);
   // Whether a later write, committed or not, gave the row that the snapshot sees another key.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/cache_lines.h"
 #include "sql/exec/login.h"
 #include "sql/exec/notifications.h"
 #include "sql/exec/statement_totals.h"
@@ -366,6 +367,9 @@ TransactionStatus Connection::status() const {
 }
 
 void Connection::client_paused() {
+  // Other sessions have pushed this one out of the processor's cache, and the misses had better overlap.
+  warm_lines({reinterpret_cast<const char*>(this), sizeof *this});
+  runtime_.transaction.warm();
   paused_ = true;
   // The last statement's time ran out with it, but its answer may have yet to wait.
   runtime_.transaction.set_limits(timeouts_.limits_from(now()));
