@@ -125,6 +125,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Threads or tasks](threads-or-tasks.md) | Fibers on a worker for each processor |
 | [Protocol and SQL](statement-processor-time.md) | Shared plans, shapes of simple queries, and looking ahead |
 | [Below SQL](engine-processor-time.md) | Descents side by side, and fewer wake-ups; how to measure small gains |
+| [A transaction as one unit](transaction-as-one-unit.md) | To remove shared counts and repeated snapshots; that instructions are the smaller part |
 | [A guided build](profile-guided-build.md) | A profile for the package; no huge pages, and no link-time optimization |
 | [The convoy on busy rows](row-convoy.md) | To leave row queues alone: there is no convoy with 64 clients, and no bounded waking gained |
 | [Workers and cores](workers-and-cores.md) | To gather sessions on few workers; against pinning and the kernel's knobs |
