@@ -6,6 +6,14 @@
 
 namespace tideline {
 
+// A transaction may have written before the fork and committed past it.
+inline constexpr std::uint64_t kRowsLookBack = 4 * kMiB;
+
+// As DiscardedRows, but at once, and for commits that were saved. The node's own pages may then be far past
+// them, so it starts from those of the fork.
+[[nodiscard]] Result<> list_saved_rows(Discarded& discarded, LogSource& log, Lsn look_from,
+                                       PageSource& at_fork, std::uint64_t memory_bytes);
+
 // Replays the node's own log onto copies of its pages, and puts a listing of each discarded commit's rows
 // (txn::CommitRow) in place of its summary under `discarded/`. That reads all log from the redo pointer on,
 // so it runs beside the rejoin. Where it fails, or the process ends first, the summaries stay.

@@ -15,6 +15,7 @@ namespace {
 constexpr Format kDiscardedFormat{"TLDISCRD", 1};
 constexpr Format kPartialFormat{"TLDISPRT", 1};  // The same, after the number of bytes that are not listed.
 constexpr std::string_view kSuffix = ".commits";
+constexpr std::size_t kMostListedCommits = 200'000;
 constexpr std::size_t kMostLists = 100;  // Commands show only the newest.
 
 Path discarded_folder(const Path& data_dir) { return data_dir / data_folder::kDiscarded; }
@@ -92,6 +93,13 @@ Result<> add_commit(Discarded& discarded, const Record& record) {
   return {};
 }
 
+void limit_commits(Discarded& discarded) {
+  auto& commits = discarded.commits;
+  if (commits.size() <= kMostListedCommits) return;
+  discarded.unlisted_bytes = commits[kMostListedCommits / 2 - 1].position.bytes_since(discarded.fork);
+  commits.erase(commits.begin(), commits.begin() + kMostListedCommits / 2);
+}
+
 Result<> EditedPages::add(const Record& record) {
   TRY(for_each_edit(record.edits, [&](const Edit& edit) { pages_.push_back(edit.page); }));
   if (pages_.size() > 2 * distinct_) {
@@ -147,6 +155,21 @@ Result<> keep_discarded(DataFolder& folder, Discarded discarded) {
   TRY(write_discarded(control.data_dir(), discarded));
   folder.discarded_rows.begin(control, folder.log(), std::move(discarded));
   return {};
+}
+
+Result<> keep_saved_discarded(DataFolder& folder, LogSource& log, Lsn look_from, Lsn fork,
+                              PageSource& at_fork, std::uint64_t memory_bytes) {
+  const Lsn end = folder.log().end();
+  Discarded discarded{fork, folder.log().history().timeline_until(end), end.bytes_since(fork)};
+  if (fork >= end || is_kept(folder.control(), discarded)) return {};
+  if (!folder.log().flushed().wait(end)) return fail(ErrorCode::kStopped, "the log is closing");
+  TRY(for_each_record(log, fork, end, [&](const Record& record) {
+    limit_commits(discarded);
+    return add_commit(discarded, record);
+  }));
+  TRY(list_saved_rows(discarded, log, look_from, at_fork, memory_bytes));
+  folder.discarded_rows.await_listing();
+  return write_discarded(folder.control().data_dir(), discarded);
 }
 
 Result<> keep_discarded_log(DataFolder& folder, Lsn fork) {

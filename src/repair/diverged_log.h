@@ -30,10 +30,15 @@ void hide_created_tree(const Discarded& discarded, txn::CommitSummary::Write& wr
 
 // Lists `record` if it is a commit. Records must come in order, from the fork on.
 [[nodiscard]] Result<> add_commit(Discarded& discarded, const Record& record);
+// Saved log has no bound, so a list of its commits drops the older half once it is very long.
+void limit_commits(Discarded& discarded);
 
 // Writes them and begins to list their rows, unless an earlier attempt did, when the pages were still the
 // node's own.
 [[nodiscard]] Result<> keep_discarded(DataFolder& folder, Discarded discarded);
+// The same for all of the folder's log past `fork`, which `log` gives. See list_saved_rows().
+[[nodiscard]] Result<> keep_saved_discarded(DataFolder& folder, LogSource& log, Lsn look_from, Lsn fork,
+                                            PageSource& at_fork, std::uint64_t memory_bytes);
 [[nodiscard]] Result<> write_discarded(const Path& data_dir, const Discarded& discarded);
 
 }  // namespace tideline

@@ -33,6 +33,18 @@ struct Sources {
   AskAboutKept kept;  // Optional.
 };
 
+// As much of a source as taking pages back needs.
+class PagesOfOneMoment : public PageSource {
+ public:
+  Result<std::vector<PageRange>> changed_since(Lsn /*since*/) override { return only_reads(); }
+  Result<std::vector<Digest>> digest(PageRange /*range*/) override { return only_reads(); }
+
+ private:
+  static std::unexpected<Error> only_reads() {
+    return fail(ErrorCode::kUnsupported, "pages of the past can only be read");
+  }
+};
+
 struct RewindPlan {
   Lsn fork;
   std::uint64_t discarded_log_bytes = 0;

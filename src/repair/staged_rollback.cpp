@@ -27,7 +27,7 @@ Result<> give_up_room(const Path& data_dir) {
 }
 
 // As much of a source as PageCopier::take_back() uses.
-class StagedPages final : public PageSource {
+class StagedPages final : public PagesOfOneMoment {
  public:
   StagedPages(const StagedRollback& staged, File file) : staged_(staged), file_(std::move(file)) {}
 
@@ -46,16 +46,10 @@ class StagedPages final : public PageSource {
     }
     return staged_.history.entries().back().start;
   }
-  Result<std::vector<PageRange>> changed_since(Lsn /*since*/) override { return only_reads(); }
-  Result<std::vector<Digest>> digest(PageRange /*range*/) override { return only_reads(); }
 
   std::atomic<bool> damaged = false;
 
  private:
-  static std::unexpected<Error> only_reads() {
-    return fail(ErrorCode::kUnsupported, "staged pages can only be read");
-  }
-
   const StagedRollback& staged_;
   const File file_;
 };

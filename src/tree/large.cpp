@@ -4,6 +4,7 @@
 
 #include "pages/edit.h"
 #include "runtime/fault.h"
+#include "tree/large_copy.h"
 
 namespace tideline {
 namespace {
@@ -75,6 +76,20 @@ Result<> list_large_value(PageCache& cache, ByteView reference, std::vector<Page
   Decoder in(reference);
   if (is_indirect(in.get<ValueSize>())) append_pages(in.rest(), pages);
   return {};
+}
+
+std::optional<Bytes> read_copied_value(ByteView reference,
+                                       const std::function<const char*(PageId)>& page_of) {
+  Decoder in(reference);
+  const auto size = in.get<ValueSize>();
+  if (is_indirect(size) || in.rest().size() != list_bytes(size)) return std::nullopt;
+  Bytes bytes;
+  while (bytes.size() < size) {
+    const char* page = page_of(page_id(in.get<PageNumber>()));
+    if (page == nullptr || kind_of(page + sizeof(PageHeader)) != PageKind::kLargeValue) return std::nullopt;
+    bytes.append(page + sizeof(PageHeader) + kPayloadOffset, std::min(kPayloadBytes, size - bytes.size()));
+  }
+  return bytes;
 }
 
 // Runs of zeros are not logged.

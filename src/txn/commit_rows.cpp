@@ -24,7 +24,7 @@ Bytes CommitRow::encode(const std::vector<CommitRow>& rows) {
   Bytes bytes;
   Encoder out(bytes);
   out.put(kListingMark);
-  for (const auto& [write, certain, before, after] : rows) {
+  for (const auto& [write, certain, before, after, large_after] : rows) {
     out.put(write.tree_serial).put(std::to_underlying(write.operation)).put_sized(write.key);
     out.put(static_cast<std::uint8_t>(certain));
     for (const auto* value : {&before, &after})
@@ -139,6 +139,7 @@ std::optional<CommitRow> CommitRowFinder::net_change(std::span<const Version> ve
   if (last.has(RowHeader::kLockOnly) || (last.has(RowHeader::kErased) && !existed)) return std::nullopt;
   if (last.has(RowHeader::kErased)) row.write.operation = Operation::kErase;
   row.after = value_in(stored);
+  if (last.has(RowHeader::kLarge) && !last.has(RowHeader::kErased)) row.large_after = value_of(stored);
   for (const auto& [at, record] : std::views::reverse(versions)) {
     if (at != header_of(stored).undo) continue;
     if (!record.previous || !record.previous->restore(stored)) return row;

@@ -16,6 +16,7 @@ struct CommitRow {
   bool certain = true;          // Else the row may only have been locked, or changed in another way.
   std::optional<Bytes> before;  // These two are absent where there is no row, or its value is not known.
   std::optional<Bytes> after;
+  Bytes large_after;  // The reference, where that is a large value. It is not encoded.
 
   // Stands where a summary would, and is never taken for one.
   static Bytes encode(const std::vector<CommitRow>& rows);
