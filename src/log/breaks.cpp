@@ -8,7 +8,7 @@ namespace {
 
 using enum Break::Kind;
 
-constexpr Breaks::Kinds kLosses{kLoss, kRollback, kRestore};
+constexpr Breaks::Kinds kLosses{kLoss, kRollback, kRestore, kPromotion};
 
 bool is_one_of(const Break& each, Breaks::Kinds kinds) { return std::ranges::count(kinds, each.kind) > 0; }
 
@@ -32,7 +32,7 @@ bool Break::is_missed_by(const History& history) const {
   if (history.newest().number < timeline.number || std::ranges::any_of(history.entries(), is_rival))
     return true;
   // After a loss, an abandonment may still go on from a log that is longer than the fork.
-  return fork && !is_one_of(*this, {kLoss, kAbandonment}) &&
+  return fork && !is_one_of(*this, {kLoss, kAbandonment, kPromotion, kMove}) &&
          history.timeline_from(*fork).number < timeline.number;
 }
 
@@ -55,13 +55,19 @@ Break Breaks::newest_of(Kinds kinds) const {
   return {};
 }
 
-Break Breaks::last_cut() const { return newest_of({kLoss, kAbandonment, kRollback, kRestore}); }
+Break Breaks::last_cut() const {
+  return newest_of({kLoss, kAbandonment, kRollback, kRestore, kPromotion, kMove});
+}
 
 Break Breaks::last_loss() const { return newest_of(kLosses); }
 
 Break Breaks::last_rollback() const { return newest_of({kRollback, kRestore, kUndoneRollback}); }
 
 Break Breaks::last_restore() const { return newest_of({kRestore, kUndoneRollback}); }
+
+Break Breaks::last_promotion() const { return newest_of({kPromotion, kMove}); }
+
+Break Breaks::last_refill() const { return newest_of({kRestore, kUndoneRollback, kPromotion, kMove}); }
 
 std::uint64_t Breaks::count_losses(std::uint64_t after, std::uint64_t until) const {
   // Any timeline before the oldest entry that a full list could drop may have begun with a loss.

@@ -9,6 +9,18 @@
 
 namespace tideline {
 
+// Each promotion of another site begins a *term*, with a leap of the timeline's number that no run of
+// failovers makes. So the number alone says which of two histories replaced the other.
+inline constexpr std::uint64_t kTimelinesATerm = 1'000'000;
+[[nodiscard]] inline std::uint64_t term_of(Timeline timeline) { return timeline.number / kTimelinesATerm; }
+[[nodiscard]] inline std::uint64_t first_timeline_of(std::uint64_t term) {
+  return term * kTimelinesATerm + 1;
+}
+// How many numbers in (`after`, `until`] the site that had `until` may have used.
+[[nodiscard]] inline std::uint64_t timelines_between(std::uint64_t after, std::uint64_t until) {
+  return std::min(until - after, until % kTimelinesATerm);
+}
+
 struct Break {
   enum class Kind : std::uint8_t {
     kLoss,            // An operator accepted that saved log may be gone.
@@ -16,6 +28,8 @@ struct Break {
     kRollback,        // A running shard went back.
     kRestore,         // The shard went back to a restored folder, whose free pages are blank.
     kUndoneRollback,  // A node from before a rollback won, so its free pages are not the others'.
+    kPromotion,       // It took the place of the shard that it followed, whose last log it may lack.
+    kMove,            // The same, but that shard had stopped, and archived all that it acknowledged.
   };
 
   Kind kind = Kind::kLoss;
@@ -57,6 +71,10 @@ class Breaks {
   [[nodiscard]] Break last_rollback() const;
   // and each must compare all its pages.
   [[nodiscard]] Break last_restore() const;
+  // With or without a loss.
+  [[nodiscard]] Break last_promotion() const;
+  // The folders were filled from a backup before this timeline began, or an earlier one.
+  [[nodiscard]] Break last_refill() const;
 
   // Of those that may have given up commits, how many have a timeline's number in (`after`, `until`].
   [[nodiscard]] std::uint64_t count_losses(std::uint64_t after, std::uint64_t until) const;

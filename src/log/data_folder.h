@@ -32,6 +32,7 @@ inline constexpr const char* kRestoreScratch = "replay";
 inline constexpr const char* kDiscarded = "discarded";
 inline constexpr const char* kGivenNumbers = "given-numbers";
 inline constexpr const char* kLostNumbers = "lost-numbers";
+inline constexpr const char* kFilledFrom = "filled-from";
 inline constexpr const char* kDamagedPages = "damaged-pages";
 inline constexpr const char* kRollback = "rollback";
 inline constexpr const char* kRollbackRoom = "pages/rollback-room";
@@ -69,7 +70,7 @@ inline constexpr std::array kFoldersOpenedInPlace = {kLog, kPages, kPatches, kTe
 inline constexpr std::array kRemovedByRestore = {
     kRestoreScratch,  kPatches,       kTemporary,   kArchiveBegun, kMembersNeed, kRepositoryTally,
     kRepositoryPlace, kShardSettings, kShardRecord, kDamagedPages, kHome,        kNotice,
-    kRollback,        kRollbackRoom,  kRewindList,  kLostNumbers,  kStopNote};
+    kRollback,        kRollbackRoom,  kRewindList,  kLostNumbers,  kStopNote,    kFilledFrom};
 
 // What a new file system has in its top folder.
 [[nodiscard]] constexpr bool belongs_to_disk(std::string_view name) { return name == "lost+found"; }

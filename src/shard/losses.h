@@ -4,6 +4,7 @@
 #pragma once
 
 #include "shard/election.h"
+#include "shard/sites.h"
 
 namespace tideline {
 
@@ -15,6 +16,7 @@ struct Losses {
   bool second_repository = false;
   Names emptied;  // Those of `members` that run again on an empty folder, and stay in the shard.
   std::map<std::string, std::uint64_t> marks_of_emptied;  // See NodeReport::members_mark.
+  std::optional<Takeover> takeover;                       // The site that this shard follows.
 
   [[nodiscard]] Names gone_for_good() const { return may_return ? Names() : members; }
 };

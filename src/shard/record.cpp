@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/checksum.h"
+#include "base/crypto.h"
 #include "shard/stored_breaks.h"
 
 namespace tideline {
@@ -34,6 +35,25 @@ std::string text_of(const Json& json) { return json.dump(-1, ' ', false, Json::e
 // An older program drops the fields that it does not know when it writes, so it must refuse the record.
 int version_of(const ShardRecord& record) {
   return record.level > FeatureLevel::kRelease6 ? kLeveledRecordVersion : kUpgradedRecordVersion;
+}
+
+void read_site(const Json& site, ShardRecord& record) {
+  record.fenced_in = site.at("fenced_in");
+  record.follows = site.at("follows");
+  record.follow_delay = site.at("delay_seconds").get<std::uint32_t>() * 1s;
+  record.followed_since = site.at("followed_since");
+  if (const Json& given = site.at("given_numbers"); !given.is_null())
+    record.given_numbers = from_base64(given.get<std::string>()).value_or(Bytes());
+  record.filled_from = site.at("filled_from");
+}
+
+Json site_of(const ShardRecord& record) {
+  return {{"fenced_in", record.fenced_in},
+          {"follows", record.follows},
+          {"delay_seconds", std::chrono::ceil<std::chrono::seconds>(record.follow_delay).count()},
+          {"followed_since", record.followed_since},
+          {"given_numbers", record.given_numbers ? Json(to_base64(*record.given_numbers)) : Json()},
+          {"filled_from", record.filled_from}};
 }
 
 Result<ShardRecord> record_of(const Json& sealed) {
@@ -74,6 +94,7 @@ Result<ShardRecord> record_of(const Json& sealed) {
   record.level = static_cast<FeatureLevel>(level);
   if (version != (json.value("upgraded", false) ? version_of(record) : kRecordVersion))
     return fail(ErrorCode::kCorrupt, "the shard record has the wrong version; it must not be edited by hand");
+  if (json.contains("site")) read_site(json.at("site"), record);
   record.paused = json.at("paused");
   record.barred = json.value("barred", Names());
   record.revoked = json.value("revoked", Serials());
@@ -235,6 +256,7 @@ Bytes ShardRecord::encode() const {
                {"clock_at_stop", clock_at_stop.time_since_epoch().count()},
                {"generation", generation}};
   if (!revoked.empty()) json["revoked"] = revoked;
+  if (const Json site = site_of(*this); site != site_of({})) json["site"] = site;
   if (level == FeatureLevel::kRelease6) json.update(numbers_for_0_6(breaks));
   return text_of({{"version", version_of(*this)}, {"crc32c", crc32c(text_of(json))}, {"record", json}});
 }

@@ -89,6 +89,15 @@ struct ShardRecord {
 
   FeatureLevel level{};  // Every member supports it.
 
+  // For these six, see sites.h. They are stored only in a shard that has met another site.
+  std::string fenced_in;  // The repository where it met that site's fence. No node leads or serves.
+  std::string follows;    // The repository that every node replays. None leads, and `paused` stops replay.
+  Duration follow_delay{};
+  std::uint64_t followed_since = 0;  // The number of the claim that last made a follower of it.
+  // From a promotion until a primary has moved the sequences past them. See sql::GivenNumbers.
+  std::optional<Bytes> given_numbers;
+  std::string filled_from;  // Of the node that led first since then.
+
   bool paused = false;  // No automatic failover.
   Names barred;         // These neither lead nor join the sync set.
   Serials revoked;      // The certificates of removed nodes. No decision about roles rests on it.

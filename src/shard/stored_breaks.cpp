@@ -10,8 +10,8 @@ using Json = nlohmann::json;
 using enum Break::Kind;
 
 // In the order of Break::Kind.
-constexpr auto kKindNames =
-    std::to_array<std::string_view>({"loss", "abandonment", "rollback", "restore", "undone_rollback"});
+constexpr auto kKindNames = std::to_array<std::string_view>(
+    {"loss", "abandonment", "rollback", "restore", "undone_rollback", "promotion", "move"});
 
 Break::Kind kind_of(const std::string& name) {
   const auto* const found = std::ranges::find(kKindNames, name);

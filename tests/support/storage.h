@@ -17,9 +17,10 @@ class TestStorage {
   ~TestStorage() { close(); }
 
   // Replays the whole log, opens a timeline and starts writing. Whatever is flushed counts as saved.
-  void lead() {
+  void lead(std::uint64_t least_timeline = 0) {
     follower_ = {};
-    const Lsn end = must(log->start_timeline({log->history().newest().number + 1, random_id()}));
+    const Lsn end = must(
+        log->start_timeline({std::max(log->history().newest().number + 1, least_timeline), random_id()}));
     log->saved().raise(end);
     CHECK(replayer->replayed().wait(end) && replayer->consistent());
     replayer.reset();

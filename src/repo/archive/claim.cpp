@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "repo/archive/fence.h"
+
 namespace tideline::repo {
 
 Result<bool> admits(Repository& repository, const History& history, const std::stop_token& stop) {
@@ -38,6 +40,7 @@ Result<> require_admitted(Repository& repository, const History& history, const 
 
 Result<> claim(Repository& repository, const History& history, const std::stop_token& stop) {
   TRY(repository.connect_to_write(stop));
+  TRY(require_unfenced(repository, history.newest(), stop));
   const LastPulses pulses = TRY(read_last_pulses(repository, stop));
   std::vector<Timeline> pulsing = pulses.damaged;
   for (const Pulse& pulse : pulses.intact) pulsing.push_back(pulse.timeline());
@@ -54,6 +57,10 @@ Result<> claim(Repository& repository, const History& history, const std::stop_t
 
 Result<ArchiveIndex> own_archive(Repository& repository, const Lineage& shard, const std::stop_token& stop) {
   TRY(repository.connect(stop));
+  // Whoever took a later term's archive for its own would number its next timeline past the fence.
+  const Timeline own = std::max({shard.recorded, shard.known.newest(), Timeline{shard.lossy_timeline, 0}});
+  if (TRY(is_fenced(repository, own, stop)) && TRY(was_taken_over(repository, own, stop)))
+    return fail(ErrorCode::kDenied, "{}", describe_fence(repository.url()));
   const std::vector<Pulse> pulses = TRY(read_pulses(repository, stop));
   const std::optional<std::string> conflict = conflict_among(pulses);
   if (!conflict) return ArchiveIndex::open_timeline(repository, 0, stop);

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "repo/archive/archive_index.h"
 #include "repo/archive/claim.h"
+#include "repo/archive/fence.h"
 #include "runtime/backoff.h"
 #include "runtime/either_stop.h"
 
@@ -60,12 +61,17 @@ void Presence::run(const std::stop_token& stop) {
   for (bool connected = false; !stop.stop_requested();) {
     const Instant began = now();
     const auto beaten = [&]() -> Result<bool> {
+      // First, since a promoted shard may have paired the repository with another.
+      const Result<bool> fenced = is_fenced(*repository_, pulse_.timeline(), stop);
+      fenced_ = fenced.value_or(false);
+      if (fenced_) return false;
       if (!connected) TRY(repository_->connect_to_write(stop));
       // The trial comes first, since a pile that an earlier release left could make every listing time out.
       if (!connected) TRY(repository_->try_removal(stop));
+      TRY(fenced);
       return beat(stop);
     }();
-    if (stop.stop_requested()) return;
+    if (stop.stop_requested() || fenced_) return;
     pulse_trouble_.note(beaten ? Result<>() : fail(beaten.error()));
     const std::optional<Error> error = failure();
     if (!std::exchange(reported, error.has_value()) && error)
@@ -80,11 +86,12 @@ void Presence::run(const std::stop_token& stop) {
   }
 }
 
-// A new slot waits for the next pulse.
+// A new slot waits for the next pulse, and so does a promotion.
 void Presence::rest_until(Instant due, const std::stop_token& stop) const {
   constexpr Duration kLookGap = 2s;
   const EitherStop woken(stop, hurry_.get_token());
   while (due > now() + kLookGap && sleep_for(kLookGap, woken.token())) {
+    if (is_fenced(*repository_, pulse_.timeline(), stop).value_or(false)) return;
     const std::optional<Lsn> need = primary_.slots_need ? primary_.slots_need() : std::nullopt;
     if (!need) continue;
     const bool has_slots = *need != Lsn::max() || !pulse_.slots.before_loss.empty();
@@ -99,6 +106,7 @@ Result<bool> Presence::beat(const std::stop_token& stop) {
   pulse_.saved = primary_.saved();
   // Until its first record is saved, a timeline may yet be abandoned.
   if (pulse_.saved <= history.entries().back().start) return false;
+  pulse_.heeds_fence = primary_.heeds_fence && primary_.heeds_fence();
   pulse_.members_need = primary_.members_need();
   pulse_.archived = primary_.archived ? primary_.archived() : Lsn();
   pulse_.rival = TRY(look_at_others(stop));
@@ -108,6 +116,7 @@ Result<bool> Presence::beat(const std::stop_token& stop) {
     knows_slots_ = true;
   }
   if (primary_.slots_need) pulse_.slots_need = primary_.slots_need().value_or(pulse_.slots_need);
+  if (!pulse_.admitted && primary_.takes_over) TRY(take_over(*repository_, history, stop));
   if (!pulse_.admitted || pulse_.in_conflict()) pulse_.admitted = TRY(admits(*repository_, history, stop));
   // The original may be down, and so unable to speak for itself. Nor may a forced failover claim then.
   const Timeline original = pulse_.rival == Timeline() ? TRY(possible_original(stop)) : Timeline();
@@ -212,6 +221,7 @@ Result<Timeline> Presence::look_at_others(const std::stop_token& stop) {
     const Timeline timeline = pulse.timeline();
     if (timeline == pulse_.timeline()) continue;
     pulse_.slots_need = std::min(pulse_.slots_need, pulse.slots_need);
+    if (term_of(timeline) < term_of(pulse_.timeline())) continue;
     if (!watched_.contains(timeline) && descends(primary_.history, timeline)) clock_.follow(pulse.time);
     Watched seen = watched_.try_emplace(timeline, pulse.count, pulse.count, watched_for_).first->second;
     if (std::exchange(seen.count, pulse.count) != pulse.count) seen.changed_at = watched_for_;

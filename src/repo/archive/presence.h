@@ -44,6 +44,8 @@ class Presence {
     std::uint64_t last_rollback = 0;  // Archived log of older timelines may have been given up.
     // Optional. Whether every machine has booted since the shard last knew that it is no copy.
     std::function<bool(const std::stop_token&)> all_have_booted;
+    bool takes_over = false;            // Its term began with a promotion; see fence.h.
+    std::function<bool()> heeds_fence;  // Optional. See Pulse.
   };
 
   Presence(std::shared_ptr<Repository> repository, Primary primary);
@@ -53,6 +55,9 @@ class Presence {
   [[nodiscard]] bool wait_for_second_look(Lsn to, Instant deadline, const std::stop_token& stop) {
     return !second_look_ || second_look_->wait(to, deadline, stop);
   }
+
+  // Another shard was promoted in this one's place. It leaves no more pulses then.
+  [[nodiscard]] bool fenced() const { return fenced_; }
 
   // Why the pulse, the count or the second look has not worked for that long. Archived log is kept meanwhile.
   [[nodiscard]] std::optional<Error> failure(Duration at_least = 5s) const;
@@ -87,6 +92,7 @@ class Presence {
   std::stop_source hurry_;
   ClockWatch clock_;
   bool in_conflict_ = false;
+  std::atomic<bool> fenced_ = false;
   std::map<Timeline, Watched> watched_;
   std::vector<Timeline> silent_;  // Predecessors and dismissed rivals, whose pulses are to go.
   bool others_run_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "log/breaks.h"
 #include "repo/store/names.h"
 
 namespace tideline::repo {
@@ -177,6 +178,7 @@ Bytes Pulse::encode() const {
     out.put_varint(names->size());
     for (const std::string& name : *names) out.put_sized(name);
   }
+  if (heeds_fence) out.put(std::uint8_t{1});
   return bytes;
 }
 
@@ -195,6 +197,7 @@ Result<Pulse> Pulse::decode(ByteView bytes) {
     if (!in.ok() || in.finished()) break;
     for (auto left = in.get_varint(); left > 0 && in.ok(); --left) names->emplace(in.get_sized());
   }
+  if (in.ok() && !in.finished()) pulse.heeds_fence = in.get<std::uint8_t>() != 0;
   if (!in.ok() || pulse.history.entries().empty()) return fail(ErrorCode::kCorrupt, "a pulse is malformed");
   return pulse;
 }
@@ -209,7 +212,11 @@ Result<LastPulses> read_last_pulses(Repository& repository, const std::stop_toke
 }
 
 Result<std::vector<Pulse>> read_pulses(Repository& repository, const std::stop_token& stop) {
-  return TRY(read_last_pulses(repository, stop)).intact;
+  std::vector<Pulse> pulses = TRY(read_last_pulses(repository, stop)).intact;
+  // A shard that was replaced may have had one under way.
+  const std::uint64_t term = pulses.empty() ? 0 : term_of(pulses.back().timeline());
+  std::erase_if(pulses, [&](const Pulse& pulse) { return term_of(pulse.timeline()) < term; });
+  return pulses;
 }
 
 Result<> store_pulse(Repository& repository, const Pulse& pulse, const std::stop_token& stop) {

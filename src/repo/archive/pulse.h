@@ -44,7 +44,8 @@ struct Pulse {
       place;  // FolderIdentity::of_path() of its data folder. Its inode is zero if that is unknown.
   Lsn slots_need = Lsn::max();  // The oldest log that a replication slot needs.
   SlotNames slots;
-  bool before_0_6 = false;  // Of its primary's release. It is not stored, but shows by the pulse's length.
+  bool heeds_fence = false;  // No node of 0.6.0, which knows of no fence, can lead its shard.
+  bool before_0_6 = false;   // Of its primary's release. It is not stored, but shows by the pulse's length.
 
   [[nodiscard]] Timeline timeline() const { return history.newest(); }
   [[nodiscard]] bool in_conflict() const { return !admitted || rival != Timeline(); }

@@ -97,18 +97,23 @@ Result<> require_room_in_place_of(Control& control, std::uint64_t page_bytes, co
 class Restore {
  public:
   Restore(const std::shared_ptr<Repository>& from, const RestorePlan& plan, Path data_dir,
-          const RestoreOptions& options, Progress& progress, std::stop_token stop)
+          const RestoreOptions& options, Progress& progress, std::stop_token stop, Control* member = nullptr)
       : repository_(from->patient()),
         plan_(plan),
         data_dir_(std::move(data_dir)),
         options_(options),
         progress_(progress),
-        stop_(std::move(stop)) {}
+        stop_(std::move(stop)),
+        control_(member) {}
 
   Result<> run() {
     TRY(hold(plan_.needs_from()));
-    control_ = TRY(open_restore_folder(data_dir_, options_));
-    if (control_->state() == ControlState()) TRY(mark_restore_unfinished(*control_, plan_.target));
+    if (control_ == nullptr) {
+      own_control_ = TRY(open_restore_folder(data_dir_, options_));
+      control_ = own_control_.get();
+    }
+    if (own_control_ ? control_->state() == ControlState() : !is_unfinished_restore(control_->state()))
+      TRY(mark_unfinished());
     for (const BackupInfo& backup : plan_.backups) TRY(pages_.add(backup.id));
     ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, plan_.archive_history, stop_));
 
@@ -131,6 +136,11 @@ class Restore {
   }
 
  private:
+  Result<> mark_unfinished() {
+    return mark_restore_unfinished(*control_, plan_.target, std::nullopt,
+                                   own_control_ ? "" : control_->state().shard_id);
+  }
+
   Result<> hold(Lsn from) {
     lease_ = TRY(ReaderLease::take(repository_, from, stop_));
     if (!lease_) progress_.unprotected = true;
@@ -193,11 +203,16 @@ class Restore {
     if (slices == 0) kept = {};
     progress_.kept = std::min(slices * kept.slice_pages * kPageBytes, plan_.page_bytes);
     if (slices == 0 || !is_ours(control_->state())) TRY(ResumePoint::remove(data_dir_));
-    TRY(mark_restore_unfinished(*control_, plan_.target));
+    TRY(mark_unfinished());
     if (slices == 0) TRY(remove_contents(data_dir_ / data_folder::kPages));
     files_ = TRY(PageFiles::open(*control_, 0));
     if (slices != 0) TRY(store_progress(kept));
-    return remove_all_but_pages(data_dir_);
+    if (own_control_) return remove_all_but_pages(data_dir_);
+    for (const char* name :
+         {data_folder::kDamagedPages, data_folder::kRewindList, data_folder::kRestoreScratch})
+      TRY(remove_tree(data_dir_ / name));
+    TRY(remove_contents(data_dir_ / data_folder::kPatches));
+    return remove_contents(data_dir_ / data_folder::kLog);
   }
 
   Result<> store_progress(const SliceProgress& standing) const {
@@ -259,7 +274,8 @@ class Restore {
                                     kMaxThreads);
   BackupPages pages_{*repository_, stop_};
   std::unique_ptr<ReaderLease> lease_;
-  std::unique_ptr<Control> control_;
+  std::unique_ptr<Control> own_control_;  // Unless a node has the folder.
+  Control* control_;
   std::unique_ptr<PageFiles> files_;
 };
 
@@ -292,9 +308,13 @@ Result<std::unique_ptr<Control>> open_restore_folder(const Path& data_dir, const
   return control;
 }
 
-Result<> mark_restore_unfinished(Control& control, Lsn target, const std::optional<Origin>& origin) {
+Result<> mark_restore_unfinished(Control& control, Lsn target, const std::optional<Origin>& origin,
+                                 const std::string& shard_id) {
   return control.update([&](ControlState& state) {
-    state = {.condition = Condition::kUnusable, .consistency_point = target, .origin = origin};
+    state = {.shard_id = shard_id,
+             .condition = Condition::kUnusable,
+             .consistency_point = target,
+             .origin = origin};
     mark_unfinished(state, UnfinishedWork::kRestore);
   });
 }
@@ -317,6 +337,11 @@ Result<> mark_restore_finished(Control& control, std::uint64_t page_count) {
 Result<> restore(const std::shared_ptr<Repository>& from, const RestorePlan& plan, const Path& data_dir,
                  const RestoreOptions& options, Progress& progress, const std::stop_token& stop) {
   return Restore(from, plan, data_dir, options, progress, stop).run();
+}
+
+Result<> restore_member(const std::shared_ptr<Repository>& from, const RestorePlan& plan, Control& control,
+                        const RestoreOptions& options, Progress& progress, const std::stop_token& stop) {
+  return Restore(from, plan, control.data_dir(), options, progress, stop, &control).run();
 }
 
 }  // namespace tideline::repo

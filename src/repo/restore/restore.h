@@ -50,6 +50,9 @@ enum class Planning : bool { kThorough, kQuick };
                                                const std::stop_token& stop,
                                                Planning planning = Planning::kThorough);
 
+// Enough for a few threads, each with an object and a zone.
+inline constexpr std::uint64_t kLeastRestoreMemory = 256 * kMiB;
+
 struct RestoreOptions {
   std::uint64_t cache_bytes = kGiB;
   std::size_t threads = 0;                // 0 suits the machine.
@@ -81,5 +84,9 @@ struct Progress {
 [[nodiscard]] Result<> restore(const std::shared_ptr<Repository>& from, const RestorePlan& plan,
                                const Path& data_dir, const RestoreOptions& options, Progress& progress,
                                const std::stop_token& stop);
+// The same for the folder of a running node, which stays a member of its shard. No page of it is kept.
+[[nodiscard]] Result<> restore_member(const std::shared_ptr<Repository>& from, const RestorePlan& plan,
+                                      Control& control, const RestoreOptions& options, Progress& progress,
+                                      const std::stop_token& stop);
 
 }  // namespace tideline::repo
