@@ -159,6 +159,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Backups that outlive the log](backups-that-outlive-the-log.md) | That their own log stays in the archive |
 | [A shard that follows](a-shard-that-follows.md) | That every node replays the archive, and a promotion is a forced failover |
 | [The old site](the-old-site.md) | The fence, a planned move, and the return by rewind |
+| [The second site, again](sites-again.md) | How following and promotion keep to the rules of 0.6.0, and their figures |
 | [A restore without barriers](restore-without-barriers.md) | One pool of threads; resuming; reusing a folder; short chains |
 
 ## Operating

@@ -3,7 +3,9 @@ groups:
   - name: tideline
     rules:
       - alert: TidelineNoPrimary
-        expr: max by (shard) (tideline_state{state="primary", shard!=""}) == 0
+        expr: >
+          max by (shard) (tideline_state{state="primary", shard!=""}
+          unless on (job, instance) tideline_follow_stalled) == 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -209,6 +211,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.standby }} of {{ $labels.shard }} is {{ $value | humanize1024 }}B behind."
+
+      - alert: TidelineFollowerBehind
+        expr: tideline_follow_lag_seconds - tideline_follow_delay_seconds > 120 or tideline_follow_stalled == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} of {{ $labels.shard }} is far behind the shard that it follows."
 
       - alert: TidelineEtcdUnreachable
         expr: tideline_etcd_reachable == 0

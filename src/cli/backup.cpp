@@ -407,6 +407,7 @@ Result<> init(const BackupFlags& flags) {
 Result<> claim(const BackupFlags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.repo.shard));
   const ShardRecord record = TRY(link.store().read(link.config().shard));
+  if (!record.follows.empty()) return fail(only_follows());
   TRY(keep_owners(link.config()));
   const auto repository = TRY(repo::Repository::open(repository_options(link.config(), record.id)));
   std::vector<repo::Pulse> pulses = TRY(repo::read_pulses(*repository, {}));

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.h"
+#include "cli/follow_flags.h"
 #include "cli/output.h"
 #include "cli/provision.h"
 #include "cli/restore.h"
@@ -28,6 +29,7 @@ struct UpFlags {
   Settings settings;
   std::string from_repo;
   TargetFlags target;
+  FollowFlags follow;
   DemandFlags demand;
   bool gateway = false;
   bool json = false;
@@ -39,6 +41,7 @@ struct UpFlags {
   [[nodiscard]] std::uint64_t first_port() const { return port == kUnset ? kDefaultPort : port; }
   [[nodiscard]] Settings all_settings() const {
     Settings all = settings;
+    if (follow.given()) all.insert(all.begin(), "repo=" + follow.url);
     if (!repo.empty()) all.push_back("repo=" + repo);
     return all;
   }
@@ -79,7 +82,7 @@ Result<> create(const LocalShard& shard, const UpFlags& flags) {
   Settings settings = settings_for("", flags.all_settings());
   settings.insert(settings.begin(), "repo=" + (shard.dir() / "repo").string());
   const Config own = TRY(Config::from_overrides(settings));
-  TRY(check_repository_is_free(own));
+  TRY(leave_for_registration(shard.dir(), TRY(flags.follow.check_repository(own))));
 
   Settings of_first = settings_for("n1", flags.all_settings());
   of_first.insert(of_first.begin(), "data_dir=" + (shard.dir() / "n1").string());
@@ -147,7 +150,7 @@ Result<ShardRecord> register_shard(const LocalShard& shard, const ShardLink& lin
   std::vector<Member> members;
   for (const std::string& name : shard.node_names())
     members.push_back(member_of(TRY(shard.node_config(name))));
-  return link.store().create(ShardRecord::fresh(link.config().shard, members));
+  return link.store().create(TRY(first_record(shard.dir(), link.config().shard, members)));
 }
 
 // Gives the members' names.
@@ -169,12 +172,26 @@ Result<std::vector<std::string>> start_all(const LocalShard& shard, const ShardL
               shard.dir().string());
 }
 
+Result<> change_delay(const ShardLink& link, const FollowFlags& follow) {
+  if (!follow.given() && follow.delay == FollowFlags::kUnset) return {};
+  const ShardRecord present = TRY(link.store().read(link.config().shard));
+  if (present.follows.empty())
+    return fail(ErrorCode::kInvalid, "this shard follows no other; leave out --follow and --delay");
+  if (follow.delay == FollowFlags::kUnset || follow.delay == present.follow_delay) return {};
+  ShardRecord changed = present;
+  changed.follow_delay = follow.delay;
+  TRY(link.store().swap(changed));
+  return {};
+}
+
 Result<> up(const UpFlags& flags) {
   if (flags.from_repo.empty() && flags.demand.given())
     return fail(ErrorCode::kInvalid, "--on-demand and --read-only need --from-repo URL");
   if (flags.from_repo.empty() && flags.origin() != UpFlags().origin()) {
     return fail(ErrorCode::kInvalid, "a restore target needs --from-repo URL");
   }
+  if (flags.follow.given() && !flags.from_repo.empty())
+    return fail(ErrorCode::kInvalid, "give only one of --follow and --from-repo");
   const LocalShard shard(flags.dir);
   if (!shard.exists()) {
     if (path_exists(shard.dir() / kShardFile)) {
@@ -188,6 +205,7 @@ Result<> up(const UpFlags& flags) {
   TRY(shard.exists() ? reconfigure(shard, flags) : create(shard, flags));
   const ShardLink link = TRY(ShardLink::open(ShardChoice{.dir = flags.dir}));
   const std::vector<std::string> names = TRY(start_all(shard, link));
+  TRY(change_delay(link, flags.follow));
   if (flags.gateway || shard.has_gateway()) TRY(shard.start_gateway());
   lock = File();
 
@@ -261,6 +279,7 @@ void add_up(Command cluster) {
   add_target_options(command, flags.target);
   add_option_for_lost_twin(command, flags.target);
   flags.demand.add_options(command);
+  flags.follow.add_options(command);
   command.json(flags.json).run([&flags] { return up(flags); });
 }
 

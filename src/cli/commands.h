@@ -10,7 +10,9 @@ void add_gateway_command(Command program);
 void add_init_command(Command program);
 void add_cluster_commands(Command program);
 void add_status_command(Command program);
-void add_role_commands(Command program);    // switchover, failover, pause, resume
+void add_role_commands(Command program);  // switchover, failover, pause, resume
+void add_promote_command(Command program);
+void add_follow_command(Command program);
 void add_backup_commands(Command program);  // backup ...
 void add_backup_report_commands(Command backup);
 void add_restore_commands(Command program);  // restore, restore-point

@@ -18,12 +18,12 @@ constexpr Duration kProbePatience = 2s;
 
 Json line_of(const std::string& name, const ShardRecord& record) {
   return {{"shard", name},
-          {"primary", record.primary},
+          {"primary", record.follows.empty() ? record.primary : "(follows)"},
           {"timeline", record.timeline.number},
           {"nodes", record.members.size()},
           {"sync_set", record.sync_set},
           {"paused", record.paused},
-          {"electing", record.electing()},
+          {"electing", record.electing() && record.follows.empty()},
           {"dead", nullptr},
           {"serving", nullptr},
           {"problems", nullptr}};
@@ -33,7 +33,8 @@ Json line_by_survey(const ShardLink& link, const Survey& survey) {
   Json line = line_of(link.config().shard, survey.record.value_or(ShardRecord{}));
   line["nodes"] = survey.nodes.size();
   line["serving"] = std::ranges::count_if(survey.nodes, &NodeView::serves);
-  if (!survey.primary_is_hidden()) line["dead"] = survey.primary() == nullptr;
+  if (!survey.primary_is_hidden())
+    line["dead"] = survey.follows() ? line["serving"] == 0 : survey.primary() == nullptr;
   line["problems"] = status_report(link, survey).at("problems");
   return line;
 }
@@ -48,7 +49,8 @@ std::vector<Json> lines_by_probes(const std::vector<ShardRecord>& records) {
   std::vector<Probe> probes;
   for (const ShardRecord& record : records) {
     for (const Member& member : record.members)
-      probes.push_back({&member, member.name == record.primary ? "primary" : "serving"});
+      probes.push_back(
+          {&member, member.name == record.primary && record.follows.empty() ? "primary" : "serving"});
   }
   (void)parallel_for("probe", kProbesAtOnce, probes.size(), [&](std::size_t index) -> Result<> {
     probes[index].passed = admin::probe(probes[index].member->admin, probes[index].check, kProbePatience);
@@ -67,7 +69,8 @@ std::vector<Json> lines_by_probes(const std::vector<ShardRecord>& records) {
     if (std::ranges::none_of(own, is_hidden)) line["serving"] = std::ranges::count_if(own, passed);
     const auto primary = std::ranges::find(own, record.member(record.primary), &Probe::member);
     if (primary == own.end() || !is_hidden(*primary))
-      line["dead"] = primary == own.end() || !passed(*primary);
+      line["dead"] = record.follows.empty() ? primary == own.end() || !passed(*primary)
+                                            : std::ranges::none_of(own, passed);
   }
   return lines;
 }

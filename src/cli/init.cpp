@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.h"
+#include "cli/follow_flags.h"
 #include "cli/output.h"
 #include "cli/own_etcd.h"
 #include "cli/shard_kit.h"
@@ -15,13 +16,14 @@ struct Flags {
   std::string shard;
   std::vector<std::string> nodes;
   std::string repo;
+  FollowFlags follow;
   std::vector<std::string> etcd;
   Settings settings;
   bool encrypt = false;
   bool registers = false;
 
   [[nodiscard]] Settings all_settings() const {
-    Settings all = {"shard=" + shard, "repo=" + repo};
+    Settings all = {"shard=" + shard, "repo=" + (repo.empty() ? follow.url : repo)};
     if (!etcd.empty()) all.push_back(fmt::format("etcd_endpoints={}", fmt::join(etcd, ",")));
     all.insert(all.end(), settings.begin(), settings.end());
     return all;
@@ -74,7 +76,7 @@ void print_next_steps(const ShardKit& kit, const Config& config, const std::vect
 }
 
 Result<> write_kit(const Flags& flags) {
-  if (flags.shard.empty() || flags.nodes.empty() || flags.repo.empty()) {
+  if (flags.shard.empty() || flags.nodes.empty() || (flags.repo.empty() && !flags.follow.given())) {
     return fail(ErrorCode::kInvalid,
                 "a new shard needs --shard, --repo and each --node; see `tideline init --help`");
   }
@@ -87,7 +89,11 @@ Result<> write_kit(const Flags& flags) {
     return fail(ErrorCode::kExists, "{} is not empty, and may hold a shard's only keys; choose a new folder",
                 flags.out);
   }
-  TRY(check_repository_is_free(TRY(Config::from_overrides(settings_for("", settings)))));
+  if (flags.follow.given() && flags.encrypt)
+    return fail(ErrorCode::kInvalid,
+                "a shard that follows needs the repository's own key: --set repo_key_file=FILE");
+  const ShardRecord following =
+      TRY(flags.follow.check_repository(TRY(Config::from_overrides(settings_for("", settings)))));
 
   const ShardKit kit(flags.out);
   if (const auto made = kit.create(nodes, settings, flags.encrypt); !made) {
@@ -95,6 +101,7 @@ Result<> write_kit(const Flags& flags) {
       TRY(remove_tree(Path(flags.out) / name));
     return made;
   }
+  TRY(leave_for_registration(flags.out, following));
   print_next_steps(kit, TRY(Config::load(kit.shard_file())), nodes, flags.out);
   return {};
 }
@@ -107,7 +114,7 @@ Result<> register_kit(const Flags& flags) {
     return fail(ErrorCode::kExists,
                 "this shard was registered before; if etcd has lost it, run: tideline recover-etcd");
   }
-  const ShardRecord fresh = ShardRecord::fresh(link.config().shard, TRY(founders));
+  const ShardRecord fresh = TRY(first_record(flags.out, link.config().shard, TRY(founders)));
   ProgressLine progress;
   for (const Instant deadline = now() + 60s;; sleep_for(200ms)) {
     const auto created = link.store().create(fresh);
@@ -122,7 +129,9 @@ Result<> register_kit(const Flags& flags) {
   }
   progress.clear();
   TRY(kit.forget_founders());
-  fmt::print("The shard {} is registered. {} is first in line to lead it.\n", fresh.name, fresh.primary);
+  fmt::print(
+      "The shard {} is registered. {}.\n", fresh.name,
+      fresh.follows.empty() ? fresh.primary + " is first in line to lead it" : "It follows " + fresh.follows);
   return {};
 }
 
@@ -130,12 +139,12 @@ Result<> register_kit(const Flags& flags) {
 
 void add_init_command(Command program) {
   auto& flags = program.flags<Flags>();
-  program
-      .add("init", "Create a shard for real machines: settings, credentials and certificates",
-           {"tideline init --out ledger-01 --shard ledger-01 --repo /mnt/backups/ledger-01 --encrypt \\",
-            "    --node n1=db1@east --node n2=db2@west --node n3=db3@north",
-            "tideline init --out ledger-01 --register"})
-      .option("--out DIR", flags.out, "A new folder for the result")
+  Command command = program.add(
+      "init", "Create a shard for real machines: settings, credentials and certificates",
+      {"tideline init --out ledger-01 --shard ledger-01 --repo /mnt/backups/ledger-01 --encrypt \\",
+       "    --node n1=db1@east --node n2=db2@west --node n3=db3@north",
+       "tideline init --out ledger-01 --register"});
+  command.option("--out DIR", flags.out, "A new folder for the result")
       .required()
       .option("--shard NAME", flags.shard, "The shard's name")
       .option("--node NAME=HOST[:PORT][@ZONE]", flags.nodes,
@@ -145,8 +154,9 @@ void add_init_command(Command program) {
       .option("--etcd URL", flags.etcd,
               "An etcd that you run. Without it, three nodes in different zones run one")
       .option("--set KEY=VALUE", flags.settings, "A setting; NODE.KEY=VALUE is for one node")
-      .flag("--register", flags.registers, "The second step: put the shard of DIR into its etcd")
-      .run([&flags] { return flags.registers ? register_kit(flags) : write_kit(flags); });
+      .flag("--register", flags.registers, "The second step: put the shard of DIR into its etcd");
+  flags.follow.add_options(command);
+  command.run([&flags] { return flags.registers ? register_kit(flags) : write_kit(flags); });
 }
 
 }  // namespace tideline::cli

@@ -109,7 +109,8 @@ class Membership {
   // Only a new primary can take it out of its place in the record.
   static bool holds_election_up(const Survey& survey, const NodeView& node) {
     const std::string& name = node.member.name;
-    return survey.primary() == nullptr && !survey.primary_is_hidden() && !node.answers() && survey.record &&
+    return survey.primary() == nullptr && !survey.primary_is_hidden() && !survey.follows() &&
+           !node.answers() && survey.record &&
            (survey.record->primary == name || survey.record->is_sync(name));
   }
 
@@ -270,7 +271,8 @@ class Membership {
   Result<std::string> admit(const NodePlace& place, bool barred = false) {
     const File lock = link_.local() ? TRY(link_.local()->lock()) : File();
     const Survey survey = link_.survey();
-    const Member primary = TRY(survey.require_primary())->member;
+    if (!survey.follows()) TRY(survey.require_primary());
+    const Member primary = TRY(survey.best_to_ask());
     // Naming a member again at its own address carries on an interrupted command.
     const auto present = survey.require_member(place.name);
     const Member member = TRY(prepare(place, present ? &(*present)->member : nullptr));

@@ -94,11 +94,12 @@ int run_program(std::span<char*> arguments) try {
   Command::Program program;
   const Command root(app, program);
   for (const auto add :
-       {add_cluster_commands, add_init_command,    add_serve_command,     add_gateway_command,
-        add_status_command,   add_role_commands,   add_backup_commands,   add_restore_commands,
-        add_log_command,      add_audit_command,   add_operator_commands, add_salvage_command,
-        add_rollback_command, add_repair_commands, add_member_commands,   add_certificate_commands,
-        add_session_commands, add_compare_command, add_settings_commands, add_restart_command}) {
+       {add_cluster_commands,  add_init_command,         add_serve_command,    add_gateway_command,
+        add_status_command,    add_role_commands,        add_promote_command,  add_follow_command,
+        add_backup_commands,   add_restore_commands,     add_log_command,      add_audit_command,
+        add_operator_commands, add_salvage_command,      add_rollback_command, add_repair_commands,
+        add_member_commands,   add_certificate_commands, add_session_commands, add_compare_command,
+        add_settings_commands, add_restart_command}) {
     add(root);
   }
   add_reference_commands(root, app);

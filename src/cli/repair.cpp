@@ -69,7 +69,7 @@ Result<> resync_node(const Flags& flags) {
   if (const auto& local = link.local(); local && !local->process(flags.node).pid()) {
     return fail(local->process(flags.node).obituary());
   }
-  if (survey.record && survey.nodes.size() == 1 && survey.primary() == nullptr) {
+  if (survey.record && survey.nodes.size() == 1 && survey.primary() == nullptr && !survey.follows()) {
     TRY(survey.require_member(flags.node));
     return fail(ErrorCode::kInvalid, "{} has no other node to copy from. If it is damaged, {}", flags.node,
                 way_to_repair(flags.node, 1));

@@ -57,6 +57,15 @@ Result<> check_current(const Survey& survey, const NodeView& node, Lsn saved) {
   return {};
 }
 
+Result<> check_all_follow(const Survey& survey) {
+  for (const NodeView& node : survey.nodes) {
+    if (!node.serves()) return fail(ErrorCode::kUnavailable, "{}", node.describe());
+    if (const Json& follow = node.status.at("follow"); follow.is_null() || !follow.at("error").is_null())
+      return fail(ErrorCode::kUnavailable, "{} does not follow", node.member.name);
+  }
+  return {};
+}
+
 class RollingRestart {
  public:
   RollingRestart(const ShardLink& link, const Flags& flags) : link_(link), flags_(flags) {}
@@ -64,7 +73,7 @@ class RollingRestart {
   Result<> run() {
     survey_ = link_.survey();
     if (survey_.etcd_error) return fail(survey_.etcd_error->context("no node can rejoin without etcd"));
-    primary_ = TRY(survey_.require_primary())->member.name;
+    if (!survey_.follows()) primary_ = TRY(survey_.require_primary())->member.name;
     for (const std::string& name : flags_.only) TRY(survey_.require_member(name));
     for (const NodeView& node : survey_.nodes) {
       const bool is_named = flags_.only.empty() || std::ranges::count(flags_.only, node.member.name) > 0;
@@ -82,7 +91,8 @@ class RollingRestart {
         return fail(done.error().context("stopped at " + left_.front()));
       }
     }
-    fmt::print("{} is done, and {} is its primary.\n", link_.config().shard, primary_);
+    fmt::print("{} is done, and {}.\n", link_.config().shard,
+               primary_.empty() ? "follows" : primary_ + " is its primary");
     return {};
   }
 
@@ -152,6 +162,7 @@ class RollingRestart {
       if (run_of(survey_, node) == restarted->earlier_run)
         return fail(ErrorCode::kUnavailable, "the hook has not restarted {}", node.member.name);
     }
+    if (survey_.follows()) return check_all_follow(survey_);
     const NodeView* primary = TRY(survey_.require_primary());
     if (!saved) saved = primary->position("saved_lsn");
     for (const NodeView& node : survey_.nodes) {

@@ -21,9 +21,6 @@
 namespace tideline::cli {
 namespace {
 
-// Enough for a few threads, each with an object and a zone.
-constexpr std::uint64_t kLeastMemoryBytes = 256 * kMiB;
-
 // Nothing in this process waits for the disk but the restore, so none of it is held back.
 constexpr Urgency kUrgency = Urgency::kMiss;
 
@@ -385,7 +382,7 @@ Result<std::shared_ptr<repo::Repository>> open_repository(const Config& config, 
 }
 
 repo::RestoreOptions restore_options(const Config& config) {
-  return {.cache_bytes = std::max(config.cache_size, kLeastMemoryBytes)};
+  return {.cache_bytes = std::max(config.cache_size, repo::kLeastRestoreMemory)};
 }
 
 Result<> with_progress(std::string_view phase, const std::function<Result<>(repo::Progress&)>& work) {

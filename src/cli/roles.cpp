@@ -91,7 +91,8 @@ Result<> set_paused(const Flags& flags, bool paused) {
   if (flags.json) {
     print_json({{"paused", paused}});
   } else {
-    fmt::print("Automatic failover is {}.\n", paused ? "off until `tideline resume`" : "on");
+    fmt::print("{} is {}.\n", survey.follows() ? "Replay" : "Automatic failover",
+               paused ? "off until `tideline resume`" : "on");
   }
   return {};
 }

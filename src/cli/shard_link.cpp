@@ -8,6 +8,7 @@
 #include "base/error_cause.h"
 #include "cli/output.h"
 #include "node/node.h"
+#include "repo/archive/fence.h"
 #include "runtime/promise.h"
 #include "runtime/task.h"
 
@@ -119,6 +120,7 @@ bool Survey::primary_is_hidden() const {
 
 Result<const NodeView*> Survey::require_primary() const {
   if (const NodeView* found = primary()) return found;
+  if (follows()) return fail(only_follows());
   if (primary_is_hidden())
     return require_answering(record ? record->primary
                                     : std::ranges::find_if(nodes, &NodeView::mistrust)->member.name);
@@ -317,6 +319,8 @@ Result<Survey> ShardLink::await_serving(const std::vector<std::string>& names, I
   std::map<std::string, Lsn> first_seen;  // How far each node had replayed.
   while (true) {
     Survey seen = survey();
+    if (seen.record && !seen.record->fenced_in.empty())
+      return fail(ErrorCode::kDenied, "{}", repo::describe_fence(seen.record->fenced_in));
     const NodeView* awaited = nullptr;
     for (const std::string& name : names) {
       const NodeView* node = TRY(seen.require_member(name));

@@ -9,6 +9,7 @@
 #include "cli/local_shard.h"
 #include "node/admin/client.h"
 #include "shard/record.h"
+#include "shard/sites.h"
 
 namespace tideline::cli {
 
@@ -51,6 +52,7 @@ struct Survey {
 
   // The node that serves as primary on the newest timeline; null if none does.
   [[nodiscard]] const NodeView* primary() const;
+  [[nodiscard]] bool follows() const { return record && !record->follows.empty(); }
   // Whether there may be a primary that this command cannot talk to.
   [[nodiscard]] bool primary_is_hidden() const;
   // The errors of these three say what to do next.

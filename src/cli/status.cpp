@@ -52,6 +52,8 @@ Json node_report(const ShardLink& link, const Survey& survey, const NodeView& no
       report["rejoin"] = standby.value("rejoin", Json());
     }
   }
+  if (const Json follow = report.value("follow", Json()); follow.is_object())
+    report["lag_bytes"] = follow.at("lag_bytes");
   if (const auto& local = link.local()) {
     if (const auto pid = local->process(node.member.name).pid()) report["pid"] = *pid;
     if (const auto config = local->node_config(node.member.name)) report["data_dir"] = config->data_dir;
@@ -187,6 +189,19 @@ void add_repository(Json& report, const Config& config, const NodeView* primary)
   }
 }
 
+// By the node that is furthest behind.
+Json follow_report(const Survey& survey) {
+  if (!survey.follows()) return {};
+  Json lag;
+  for (const NodeView& node : survey.nodes) {
+    if (node.serves() && node.status.at("follow").is_object())
+      lag = std::max(lag, node.status.at("follow").at("lag_seconds"));
+  }
+  return {{"url", survey.record->follows},
+          {"delay_seconds", survey.record->follow_delay / 1s},
+          {"lag_seconds", lag}};
+}
+
 Json shard_report(const ShardLink& link, const Survey& survey) {
   const NodeView* primary = survey.primary();
   const auto highest = [&](const char* field) {
@@ -208,10 +223,11 @@ Json shard_report(const ShardLink& link, const Survey& survey) {
       {"timelines", primary != nullptr ? primary->status.at("timelines") : Json::array()},
       {"sync_set", record.sync_set},
       {"paused", record.paused},
+      {"follows", follow_report(survey)},
       {"feature_level", survey.record ? Json(name_of(record.level)) : Json()},
       {"durability", survey.nodes.size() == 1 ? "one node alone" : "the primary and one synchronous standby"},
-      {"conninfo",
-       conninfo(link.config(), survey.nodes) + " target_session_attrs=read-write connect_timeout=5"},
+      {"conninfo", conninfo(link.config(), survey.nodes) +
+                       (survey.follows() ? "" : " target_session_attrs=read-write") + " connect_timeout=5"},
       {"saved_lsn", highest("saved_lsn")},
       {"archived_lsn", highest("archived_lsn")},
       {"archive_delay_seconds", primary != nullptr ? primary->status.at("archive_delay_seconds") : Json()},
@@ -254,7 +270,7 @@ Result<> await_all_serving(const ShardLink& link, Instant deadline) {
   for (;; sleep_for(50ms)) {
     const Survey seen = TRY(link.await_serving(names, deadline));
     const auto filling = std::ranges::find_if(seen.nodes, has_gap);
-    if (seen.primary() != nullptr && filling == seen.nodes.end()) return {};
+    if ((seen.primary() != nullptr || seen.follows()) && filling == seen.nodes.end()) return {};
     if (now() <= deadline) continue;
     TRY(seen.require_primary());
     return fail(ErrorCode::kTimeout, "gave up waiting: {} serves, but is not whole yet",

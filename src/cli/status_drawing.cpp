@@ -186,14 +186,24 @@ std::string draw_timelines(const Json& timelines, const Json& backups) {
 
 std::string draw_status(const Json& report) {
   const Json& problems = report.at("problems");
-  const bool led = !report.at("primary").is_null() || report.at("primary_hidden") == true;
+  const Json follows = report.value("follows", Json());
+  const bool led =
+      !follows.is_null() || !report.at("primary").is_null() || report.at("primary_hidden") == true;
   const std::string verdict = problems.empty() ? paint(Colour::kGreen, "healthy")
                               : led            ? paint(Colour::kYellow, "needs attention")
                                                : paint(Colour::kRed, "no primary");
   std::string out =
       fmt::format("Shard {}, timeline {}: {}\n\n{}\n", paint(Colour::kBold, text_of(report.at("shard"))),
                   text_of(report.at("timeline")), verdict, draw_nodes(report.at("nodes")));
-  if (report.at("nodes").size() == 1) out += labelled("Writes", "are durable on this one node alone");
+  if (!follows.is_null()) {
+    const Json& lag = follows.at("lag_seconds");
+    const Json& wanted = follows.at("delay_seconds");
+    out += labelled("Follows", fmt::format("{}{}{}; takes no writes", text_of(follows.at("url")),
+                                           lag.is_null() ? "" : ", " + time_of(lag) + " behind",
+                                           wanted > 0 ? ", with a delay of " + time_of(wanted) : ""));
+  } else if (report.at("nodes").size() == 1) {
+    out += labelled("Writes", "are durable on this one node alone");
+  }
   if (const Json& commits = report.at("commits"); !commits.is_null())
     out += labelled("Commits", printable(describe_commits(commits)));
   if (const Json& level = report.at("feature_level"); !level.is_null() && level != name_of(kOwnLevel))

@@ -7,6 +7,7 @@
 #include "cli/status.h"
 #include "cli/weak_points.h"
 #include "node/config/units.h"
+#include "repo/archive/fence.h"
 #include "shard/losses.h"
 #include "shard/rehearsal.h"
 
@@ -116,6 +117,11 @@ void add_node_problems(std::vector<std::string>& problems, const Survey& survey,
     problems.push_back(fmt::format(
         "{} is so far behind that its queries wait. Send them elsewhere, and look at its link and its disk.",
         name));
+  }
+  if (const Json follow = node.status.value("follow", Json());
+      node.serves() && follow.is_object() && follow.at("error").is_string()) {
+    problems.push_back(fmt::format("{} has stopped following, and shows an old state: {}.", name,
+                                   follow.at("error").get<std::string>()));
   }
   if (const std::string why = text_at(node, "refusing_writes"); !why.empty()) {
     problems.push_back(fmt::format("{} refuses writes: {}.", name, why));
@@ -251,10 +257,13 @@ std::optional<std::string> problem_of_those_left_out(const Survey& survey) {
 
 std::vector<std::string> problems_of(const ShardLink& link, const Survey& survey) {
   if (auto problem = problem_of_those_left_out(survey)) return {*std::move(problem)};
+  if (survey.record && !survey.record->fenced_in.empty())
+    return {fmt::format("No node serves, since {}.", repo::describe_fence(survey.record->fenced_in))};
   std::vector<std::string> problems;
   const NodeView* primary = survey.primary();
   if (primary == nullptr) {
-    if (!survey.primary_is_hidden()) problems.emplace_back("There is no primary, so nothing can be written.");
+    if (!survey.primary_is_hidden() && !survey.follows())
+      problems.emplace_back("There is no primary, so nothing can be written.");
   } else if (survey.record) {
     add_primary_problems(problems, *primary, *survey.record);
   }
@@ -269,7 +278,9 @@ std::vector<std::string> problems_of(const ShardLink& link, const Survey& survey
       problems.push_back(fmt::format("{}.", kWayPastLostEtcd));
   }
   if (survey.record && survey.record->paused) {
-    problems.emplace_back("Automatic failover is paused. Turn it on with: tideline resume");
+    problems.emplace_back(survey.follows()
+                              ? "Replay is paused. Go on with: tideline resume"
+                              : "Automatic failover is paused. Turn it on with: tideline resume");
   }
   for (const NodeView& node : survey.nodes) add_node_problems(problems, survey, node);
   if (survey.primary() != nullptr) add_late_rejoins(problems, *survey.primary());

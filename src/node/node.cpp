@@ -26,6 +26,8 @@
 #include "node/roles/roles.h"
 #include "node/roles/rollback.h"
 #include "node/roles/room_watch.h"
+#include "node/roles/sites/promotion.h"
+#include "node/roles/sites/site_members.h"
 #include "node/watches/page_check.h"
 #include "node/watches/self_check.h"
 #include "repo/restore/restore.h"
@@ -117,6 +119,10 @@ class RunningNode final : public Node {
                       .sessions = service_.clients->stats().sessions};
     status.incarnation = report.incarnation;
     status.members_need = storage_.needed_by_members();
+    if (status.record && !status.record->follows.empty()) {
+      status.following = status.record->follows;
+      status.follow = links_.following.status();
+    }
     status.vitals = report.vitals;
     status.saving_stalled = standing_.saving_stalled();
     status.kept_log = storage_.control().kept().statistics();
@@ -181,12 +187,18 @@ class RunningNode final : public Node {
     return successor;
   }
   Result<FailoverPlan> plan_failover(const Names& lost) override {
+    if (links_.records.follows()) return fail(only_follows());
     return plan_forced_failover(standing_, links_, lost);
   }
   Result<> failover(const std::optional<Losses>& accepted, const Losses& lost) override {
     TRY(force_failover(standing_, links_, accepted, lost));
     if (accepted && accepted->repository) repository_watch_.forget_place();
     return {};
+  }
+  Result<PromotionSummary> promote(const PromotionRequest& request, const std::stop_token& stop) override {
+    const std::unique_lock lock(switchover_mutex_, std::try_to_lock);
+    if (!lock) return fail(ErrorCode::kConflict, "a change of primary is already under way");
+    return tideline::promote(standing_, links_, request, stop);
   }
 
   Result<> set_paused(bool paused) override {
@@ -206,14 +218,17 @@ class RunningNode final : public Node {
   }
   Result<> set_barred(const std::string& name, bool bar, bool accept_one_copy) override {
     const std::scoped_lock lock(members_mutex_);
-    if (bar && !accept_one_copy) TRY(check_copies_without(standing_, links_, name, standing_.stopping()));
+    if (bar && !accept_one_copy && !links_.records.follows())
+      TRY(check_copies_without(standing_, links_, name, standing_.stopping()));
     return change_record([&](ShardRecord& record) { return record.set_barred(name, bar); });
   }
   Result<> add_member(const Member& member, bool barred, const std::string& replaced) override {
+    if (links_.records.follows()) return add_to_followers(links_, member, barred, standing_.stopping());
     return add_to_shard(standing_, links_, service_, member, barred, replaced);
   }
   Result<> remove_member(const std::string& name, bool accept_one_copy) override {
     const std::scoped_lock lock(members_mutex_);
+    if (links_.records.follows()) return remove_from_followers(links_, name, standing_.stopping());
     return remove_from_shard(standing_, links_, service_, name, accept_one_copy);
   }
   std::uint64_t members_mark(const std::string& shard_id) override {
@@ -226,6 +241,7 @@ class RunningNode final : public Node {
   }
 
   Result<> start_backup(const repo::BackupRequest& request) override {
+    if (links_.records.follows()) return fail(only_follows());
     if (!fault_point("backup.asked")) return fail(not_serving());
     return with_backups([&](repo::BackupRunner& backups) { return backups.start(request); });
   }
@@ -284,6 +300,7 @@ class RunningNode final : public Node {
 
   Result<RollbackSummary> roll_back(const RollbackRequest& request, const std::stop_token& stop) override {
     if (config_.repo.empty()) return fail(no_repository());
+    if (links_.records.follows()) return fail(only_follows());
     return tideline::roll_back(storage_, standing_, links_, service_, repairs_, request, stop);
   }
 

@@ -14,6 +14,7 @@
 #include "node/parts/status.h"
 #include "node/roles/drain.h"
 #include "node/roles/rollback_request.h"
+#include "node/roles/sites/promotion_request.h"
 #include "node/watches/holdups.h"
 #include "repair/rewind.h"
 #include "repo/backup/backup.h"
@@ -67,6 +68,9 @@ class Node {
   [[nodiscard]] virtual Result<FailoverPlan> plan_failover(const Names& lost) = 0;
   // Without `accepted`, it gives up no saved write.
   [[nodiscard]] virtual Result<> failover(const std::optional<Losses>& accepted, const Losses& lost) = 0;
+  // In a shard that follows, on the node that is to lead.
+  [[nodiscard]] virtual Result<PromotionSummary> promote(const PromotionRequest& request,
+                                                         const std::stop_token& stop) = 0;
 
   // On any node. Adding a member, or removing one of the sync set, needs the primary. For `accept_one_copy`,
   // see shard/whole_copies.h.

@@ -22,6 +22,7 @@
 #include "sql/tickets.h"
 #include "sql/types/text.h"
 #include "txn/commit_rows.h"
+#include "txn/draft.h"
 
 namespace tideline::sql {
 namespace {
@@ -73,6 +74,7 @@ std::string describe_row_key(const Catalog& catalog, const Table& table, ByteVie
 
 std::string describe_row(const Catalog& catalog, const Table& table, ByteView key,
                          const std::optional<Bytes>& value) {
+  constexpr std::size_t kLongestBesideLarge = 1024;  // A list may have thousands of such rows.
   if (!value) return {};
   return as_result([&] {
            txn::Row stored;
@@ -86,6 +88,8 @@ std::string describe_row(const Catalog& catalog, const Table& table, ByteView ke
            for (std::size_t i = 0; i < row.size(); ++i) {
              names.push_back(table.columns[i].name);
              values.push_back(to_text(table.columns[i].type.id, row[i], LabelsOf(catalog)));
+             if (value->size() > txn::kMaxInlineValueBytes && values.back().size() > kLongestBesideLarge)
+               values.back() = fmt::format("<{} bytes of text>", values.back().size());
            }
            return fmt::format("({})=({})", fmt::join(names, ", "), fmt::join(values, ", "));
          })
@@ -154,7 +158,8 @@ class SqlEngine final : public Engine {
         if (!sweeper_.joinable() && names_temporary_schema(schema->name))
           services_.abandoned_schemas.add(oid);
       }
-      return adopt_catalog(transaction, *catalog, superuser, verifier, shard_id);
+      return adopt_catalog(transaction, *catalog, superuser, verifier, shard_id,
+                           options_.site_superuser() != nullptr);
     }));
     if (!eraser_.joinable()) {
       sweeper_ = start_task("temp-sweeper",
@@ -186,6 +191,7 @@ class SqlEngine final : public Engine {
       return fail(ErrorCode::kUnavailable, "the first primary has not yet created the catalog");
     const StoredRole* role = catalog->find_role(name);
     if (role == nullptr) return std::nullopt;
+    if (const Role* own = options_.site_superuser(); own != nullptr && own->name == name) return *own;
     return Role{role->name, has_expired(*role) ? "" : role->verifier, role->can_login, role->superuser};
   }
 

@@ -50,6 +50,8 @@ struct StandbyInfo {
   bool saves_writes = false;  // It is in the sync set.
 };
 
+struct Role;
+
 struct EngineOptions {
   Path temporary_dir;                            // For sorts, joins and groupings that spill.
   std::uint64_t work_memory_bytes = 64 * kMiB;   // One sort, join or grouping, before it spills.
@@ -64,8 +66,10 @@ struct EngineOptions {
   std::function<bool()> may_write_new_formats;
   std::function<std::vector<StandbyInfo>()> standbys;  // Those that are connected. Empty: none.
   Leadership leadership;                               // Empty: there is nobody to ask.
-  ReplicationSlots* slots = nullptr;                   // Optional, and outlives the engine.
-  Subscriber* subscriber = nullptr;                    // Likewise.
+  // While it gives a role, that one's password counts, and bootstrap() stores it.
+  std::function<const Role*()> site_superuser = [] { return nullptr; };
+  ReplicationSlots* slots = nullptr;  // Optional, and outlives the engine.
+  Subscriber* subscriber = nullptr;   // Likewise.
   // Optional, and outlives the engine: for each commit, from its place in the log until it may be answered.
   Histogram* commit_times = nullptr;
 };

@@ -142,6 +142,8 @@ def test_every_health_check_and_metric_of_the_manual_exists(machines):
     machines.sql("CREATE SUBSCRIPTION s CONNECTION 'host=/nonexistent' PUBLICATION p WITH (connect = false)")
     machines.run("switchover", "--to", "n2")
     documented = set(re.findall(r"`(tideline_\w+)`", (ROOT / "docs/monitoring.md").read_text()))
+    # Only a follower has these, so test_following.py looks for them.
+    documented = {name for name in documented if not name.startswith("tideline_follow_")}
     eventually(
         f"n2 exports {documented}",
         lambda: documented <= set(re.findall(r"(?m)^tideline_\w+", machines.get("n2", "/metrics"))),

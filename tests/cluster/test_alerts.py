@@ -146,6 +146,15 @@ def test_a_paused_shard_loses_its_primary(watched):
     monitor.expect(["FailoverPaused", "NoPrimary"], monitor.scrape())
 
 
+def test_a_shard_that_follows_loses_its_repository(shard, new_shard, folder):
+    shard.await_archive()
+    monitor = Monitor(new_shard("far").up("--follow", shard.dir / "repo", standbys=0), folder)
+    monitor.expect([], monitor.shows("tideline_follow_stalled", lambda value: value == 0))
+    monitor.shows("tideline_follow_lag_seconds", lambda value: value < 120)
+    (shard.dir / "repo").rename(shard.dir / "repo-away")
+    monitor.expect(["FollowerBehind"], monitor.shows("tideline_follow_stalled"))
+
+
 def test_etcd_is_lost(watched):
     shard, monitor = watched()
     shard.kill("etcd")

@@ -121,13 +121,16 @@ void Watch::check_deletion(const Host& by, const NodeStatus& status) {
   }
 }
 
-void Watch::check_pages() {
-  PeerIdentity identity = must("comparing", peer_identity(shard_.settings, shard_.record().id));
+void Watch::check_pages() { require_same_pages(shard_.record(), shard_.members(), shard_.primary()); }
+
+void require_same_pages(const ShardRecord& record, const std::vector<Host*>& members, const Host& primary) {
+  PeerIdentity identity = must("comparing", peer_identity(primary.config, record.id));
+  identity.name.clear();
   std::vector<std::unique_ptr<RemotePages>> sources;
   std::vector<ComparedNode> nodes;
-  for (const Host* member : shard_.members()) {
+  for (const Host* member : members) {
     sources.push_back(RemotePages::at(identity, member->config.peer_address, {.reports_damage = true}));
-    nodes.insert(member == &shard_.primary() ? nodes.begin() : nodes.end(),
+    nodes.insert(member == &primary ? nodes.begin() : nodes.end(),
                  {member->machine.name, sources.back().get()});
   }
   const PageComparison comparison = must("comparing", compare_pages(nodes, [](auto, auto) {}));

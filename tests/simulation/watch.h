@@ -5,6 +5,9 @@
 
 namespace tideline::simulation {
 
+// Ends the run unless `members`, which must all serve, hold the pages of `primary`.
+void require_same_pages(const ShardRecord& record, const std::vector<Host*>& members, const Host& primary);
+
 class Watch {
  public:
   explicit Watch(Shard& shard) : shard_(shard) {}

@@ -27,6 +27,15 @@ void add_role(Metrics& metrics, const NodeStatus& status) {
   }
   if (status.record)
     metrics.add("failover_paused", "1 while automatic failover is off.", status.record->paused);
+  if (status.follow && status.record) {
+    if (const std::optional<Duration> lag = status.follow->lag())
+      metrics.add("follow_lag_seconds", "How far the node is behind the shard that it follows.",
+                  to_seconds(*lag));
+    metrics.add("follow_delay_seconds", "How far it is meant to be behind.",
+                to_seconds(status.record->follow_delay));
+    metrics.add("follow_stalled", "1 while it cannot go on replaying that shard's archive.",
+                !status.follow->trouble.empty());
+  }
   if (status.last_rejoin) {
     metrics.add("last_rejoin_seconds", "How long the node last took to serve again.",
                 to_seconds(status.last_rejoin->took),

@@ -60,6 +60,18 @@ Result<Json> failover(Node& node, const Json& given, Stop /*stop*/) {
   return nothing(node.failover(losses, lost));
 }
 
+Result<Json> promote(Node& node, const Json& given, Stop stop) {
+  const PromotionRequest request{given.value("planned", false), given.value("accept_data_loss", false),
+                                 given.value("dry_run", false)};
+  const PromotionSummary summary = TRY(node.promote(request, stop));
+  return Json{{"end_lsn", summary.end.to_string()},
+              {"complete_until", summary.as_of == WallTime() ? Json() : Json(format_time(summary.as_of))},
+              {"lacks_nothing", summary.lacks_nothing},
+              {"heeds_fence", summary.heeds_fence},
+              {"given_up_bytes", summary.given_up_bytes},
+              {"repo_error", summary.unreachable.empty() ? Json() : Json(summary.unreachable)}};
+}
+
 Result<Json> recover_record(Node& node, const Json& given, Stop /*stop*/) {
   Losses losses = losses_in(given);
   losses.emptied = names_in(given, "emptied");
@@ -201,6 +213,7 @@ constexpr auto kOperations = std::to_array<Entry>({
    }},
   {"failover.plan", Kind::kLongLook, plan_failover},
   {"failover", Kind::kLongWork, failover},
+  {"promote", Kind::kLongWork, promote},
   {"pause", Kind::kChange, [](Node& node, const Json&, Stop) { return nothing(node.set_paused(true)); }},
   {"resume", Kind::kChange, [](Node& node, const Json&, Stop) { return nothing(node.set_paused(false)); }},
   {"member.add", Kind::kLongWork, add_member},
@@ -276,8 +289,8 @@ Result<Json> run_recorded(Node& node, AuditOutbox& outbox, const Entry& entry, J
   if (entry.kind == Kind::kRead) return entry.run(node, given, stop);
   report_info("admin.request", "{} {} by {}, with {} from {}", entry.name, given.dump(), claimed,
               caller.name.empty() ? "the admin token" : "the token of " + caller.name, caller.host);
-  const bool only_tries =
-      (entry.name == "rollback" || entry.name == "rewind") && given.value("dry_run", false);
+  const bool only_tries = (entry.name == "rollback" || entry.name == "rewind" || entry.name == "promote") &&
+                          given.value("dry_run", false);
   if (entry.kind == Kind::kLongLook || only_tries) return entry.run(node, given, stop);
 
   Json shown = given;

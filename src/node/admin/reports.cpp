@@ -113,6 +113,13 @@ Json slots_of(const NodeStatus& status) {
   return slots;
 }
 
+Json follow_of(const FollowStatus& follow, Lsn replayed) {
+  const std::optional<Duration> lag = follow.lag();
+  return {{"lag_seconds", lag ? Json(seconds_of(*lag)) : Json()},
+          {"lag_bytes", follow.archive_end.bytes_since(replayed)},
+          {"error", text_or_null(follow.trouble)}};
+}
+
 Json second_repo_of(const SecondRepoStatus& second) {
   return {{"url", second.url},
           {"archiver", text_or_null(second.archiver)},
@@ -219,6 +226,7 @@ Json json_of(const NodeStatus& status) {
       {"concerns", concerns_of(status)},
       {"timeline", status.history.newest().number},
       {"following", text_or_null(status.following)},
+      {"follow", status.follow ? follow_of(*status.follow, status.replayed) : Json()},
       {"trusted", status.trusted},
       {"flushed_lsn", status.flushed.to_string()},
       {"saved_lsn", status.saved.to_string()},

@@ -75,6 +75,8 @@ repo::Presence::Primary pulsing_primary(Storage& storage, Links& links, LogSende
   primary.slots_need = [&service] { return need_of_slots(service); };
   primary.last_loss = links.records.known()->last_loss();
   primary.last_rollback = links.records.known()->last_rollback();
+  primary.takes_over = links.records.known()->breaks.last_promotion().timeline != Timeline();
+  primary.heeds_fence = [&links] { return links.records.known()->level >= FeatureLevel::kRelease7; };
   primary.all_have_booted = std::bind_front(&TallyKeeper::all_have_booted, &links.repo.tally_keeper());
   primary.name_slots = [&service](const repo::SlotNames& /*last*/, const std::stop_source& /*hurry*/) {
     return names_of_slots(service, [](changes::SlotKeeper& /*keeper*/) {});

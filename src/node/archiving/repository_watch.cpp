@@ -68,7 +68,7 @@ void RepositoryWatch::watch(const std::stop_token& stop) {
   std::uint64_t ticks_without_archive = 0;
   for (Instant due; sleep_for(kTick, stop);) {
     const Standing::View view = standing_.view();
-    if (!view.serving()) continue;
+    if (!view.serving() || links_.records.follows()) continue;
     if (last_place_.is_configured()) last_place_.confirm();
     if (!storage_.knows_of_archive()) {
       // It may have stopped before it noted its archive, which it cannot find again if a history is lost.

@@ -28,9 +28,10 @@ class SecondLead {
   [[nodiscard]] Result<> start_backup(const repo::BackupRequest& request) const;
   [[nodiscard]] repo::BackupRunner& backups() const { return *runner_; }
 
-  [[nodiscard]] const ArchiveDuty& duty() const { return duty_; }
+  [[nodiscard]] ArchiveDuty& duty() { return duty_; }
   // As Archiver::drain(), but it waits only briefly, and not at all for a repository that is in trouble.
   void drain(Instant deadline, const std::stop_token& stop);
+  [[nodiscard]] bool fenced() const { return presence_.fenced(); }
   [[nodiscard]] SecondRepoStatus status() const;
 
  private:

@@ -81,7 +81,8 @@ void run(Standing& standing, Links& links, const std::shared_ptr<repo::Repositor
          std::atomic<bool>& is_busy, const std::stop_token& stop) {
   bool failed_before = false;
   for (std::size_t looks_overdue = 0; await_next_look(links, stop);) {
-    const auto rank = links.joined && standing.view().serving() ? rank_of(links) : std::nullopt;
+    const auto rank =
+        links.joined && standing.view().serving() && !links.records.follows() ? rank_of(links) : std::nullopt;
     const Result<bool> due = rank ? is_due(links, repository, stop) : false;
     if (!std::exchange(failed_before, !due) && !due && !stop.stop_requested())
       report_warning("verify.delayed", "{}", due.error().message);

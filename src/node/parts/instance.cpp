@@ -114,6 +114,12 @@ Result<> Instance::admit_write(bool frees_space) const {
 Result<> Instance::open_sql() {
   if (sql_) return {};
   sql::EngineOptions options{.slots = &slots_};
+  if (links_.has_other_sites_catalog()) {
+    site_superuser_ = {config_.superuser,
+                       ScramVerifier::from_password(config_.superuser_password.value).to_string(), true,
+                       true};
+    options.site_superuser = [this] { return links_.has_other_sites_catalog() ? &site_superuser_ : nullptr; };
+  }
   options.subscriber = &subscriptions_;
   options.temporary_dir = config_.data_dir / data_folder::kTemporary;
   options.read_only = links_.read_only;
@@ -195,6 +201,9 @@ Result<> Instance::promote(LogSender& sender, const ShardRecord& record, const P
   TRY(sql_->bootstrap(config_.superuser, verifier, record.id));
   Bytes era = record.id;
   Encoder(era).put(record.breaks.last_loss().timeline).put(record.breaks.last_rollback().timeline);
+  // A promotion forgets the earlier breaks.
+  if (const Timeline promoted = record.breaks.last_promotion().timeline; promoted != Timeline())
+    Encoder(era).put(promoted);
   sql_->tickets()->lead(history.newest().number, std::move(era));
   refuses_writes_ = links_.read_only;  // Only now, as the copy has a password of its own.
   return slots_.lead({.shard_id = record.id,

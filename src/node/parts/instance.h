@@ -29,6 +29,8 @@ struct InstanceLinks {
   std::function<bool()> mends_after_replay = [] { return false; };
   std::function<bool()> may_write_new_formats;  // See EngineOptions.
   std::function<std::vector<sql::StandbyInfo>(const LogSender&)> describe_standbys;
+  // Whether the catalog is still that of the shard that this one follows, or followed.
+  std::function<bool()> has_other_sites_catalog = [] { return false; };
   bool read_only = false;  // See Origin.
 };
 
@@ -95,6 +97,7 @@ class Instance {
   std::atomic<bool> sessions_may_write_ = false;
   std::atomic<Lsn> archived_{};
   std::atomic<bool> archive_is_awaited_ = false;
+  sql::Role site_superuser_;
   Histogram commit_times_;
   mutable Mutex mutex_;
   std::vector<PageId> noted_damage_;  // Guarded by mutex_.

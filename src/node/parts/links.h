@@ -1,6 +1,7 @@
 // A node's ways to the rest of its shard: etcd, the other members and the repository. Thread-safe.
 #pragma once
 
+#include "node/parts/following.h"
 #include "node/parts/settings_keeper.h"
 #include "node/peers/notice_file.h"
 #include "node/peers/peer_watch.h"
@@ -33,6 +34,7 @@ class Links {
   RecordCache records;
   NoticeFile notice{config.data_dir};
   Strays strays;
+  Following following;
   std::atomic<bool> address_confirmed = false;  // See identity.h.
   std::atomic<bool> address_was_taken = false;  // Another process has answered at it.
 

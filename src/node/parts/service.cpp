@@ -55,9 +55,14 @@ InstanceLinks Service::links_for_instance() {
     return standing_.view().activity == Standing::Activity::kLeading &&
            primary_mends_itself(*links_.records.known());
   };
+  links.has_other_sites_catalog = [this] {
+    const ShardRecord record = *links_.records.known();
+    return !record.follows.empty() || record.given_numbers;
+  };
   links.slots.ask_primary = [this](ByteView request, Instant deadline,
                                    const std::stop_token& stop) -> Result<Bytes> {
     const ShardRecord record = *links_.records.known();
+    if (!record.follows.empty()) return fail(only_follows());
     const Member* primary = record.member(standing_.view().leader);
     if (primary == nullptr || primary->name == config_.name)
       return fail(ErrorCode::kUnavailable, "an election is under way");
@@ -68,7 +73,8 @@ InstanceLinks Service::links_for_instance() {
   };
   links.slots.past_loss = [this] {
     const ShardRecord record = *links_.records.known();
-    if (record.breaks.newest_of({Break::Kind::kLoss}).timeline.number != 0) return sql::PastLoss::kAccepted;
+    if (record.breaks.newest_of({Break::Kind::kLoss, Break::Kind::kPromotion}).timeline.number != 0)
+      return sql::PastLoss::kAccepted;
     return std::max(record.last_loss(), record.last_rollback()) != 0 ? sql::PastLoss::kRollback
                                                                      : sql::PastLoss::kNone;
   };

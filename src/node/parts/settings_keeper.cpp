@@ -5,6 +5,7 @@
 #include "log/data_folder.h"
 #include "node/parts/links.h"
 #include "repo/archive/claim.h"
+#include "repo/archive/fence.h"
 #include "runtime/memory_limit.h"
 
 namespace tideline {
@@ -146,6 +147,7 @@ Result<> SettingsKeeper::Lead::change(const SettingChanges& changes, const std::
 
 Result<std::optional<repo::Keep>> SettingsKeeper::Lead::retention(WhichRepo which,
                                                                   const std::stop_token& stop) {
+  TRY(repo::require_unfenced(*links_.repo.one(which), history_.newest(), stop));
   const MemberFiles files = exchange(stop);
   std::optional<repo::Keep> keep = TRY(tideline::retention(TRY(settle(files, {}, stop)), files, which));
   if (keep) keep->other = which == WhichRepo::kFirst ? links_.config.second_repo : links_.config.repo;

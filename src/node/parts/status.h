@@ -69,6 +69,17 @@ struct SecondRepoStatus {
   std::string error;
 };
 
+// Of a node that follows a repository.
+struct FollowStatus {
+  WallTime as_of;  // It shows every commit until then, by the primary's clock. Zero if that is unknown.
+  Lsn archive_end;
+  std::string trouble;  // Why it cannot go on, or empty.
+
+  [[nodiscard]] std::optional<Duration> lag() const {
+    return as_of == WallTime() ? std::nullopt : std::optional(std::max<Duration>(wall_now() - as_of, 0s));
+  }
+};
+
 struct NodeStatus {
   std::string name;
   NodeState state = NodeState::kCatchingUp;
@@ -100,6 +111,8 @@ struct NodeStatus {
   std::vector<sql::ReplicationSlot> slots;               // Likewise.
   std::optional<txn::HistoryStart> readable_from;        // Likewise.
   std::vector<sql::SubscriptionActivity> subscriptions;  // Likewise.
+
+  std::optional<FollowStatus> follow;
 
   std::vector<Retention::Need> log_needs;  // Who holds the log, the oldest need first.
   Lsn members_need;                        // See Storage::needed_by_members().

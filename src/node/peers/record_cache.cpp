@@ -114,6 +114,16 @@ std::optional<ShardRecord> RecordCache::known() const {
   return known_;
 }
 
+bool RecordCache::follows() const {
+  const std::scoped_lock lock(mutex_);
+  return known_ && !known_->follows.empty();
+}
+
+std::uint64_t RecordCache::term() const {
+  const std::scoped_lock lock(mutex_);
+  return known_ ? term_of(known_->claimed) : 0;
+}
+
 std::string RecordCache::error() const {
   const std::scoped_lock lock(mutex_);
   return error_;

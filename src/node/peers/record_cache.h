@@ -40,6 +40,9 @@ class RecordCache {
 
   // The newest that this node has seen, before its last restart if need be.
   [[nodiscard]] std::optional<ShardRecord> known() const;
+  // These two are of that one.
+  [[nodiscard]] bool follows() const;
+  [[nodiscard]] std::uint64_t term() const;
   // Why the last refresh failed; empty if it did not.
   [[nodiscard]] std::string error() const;
   // Whether the last refresh succeeded, or a later swap.

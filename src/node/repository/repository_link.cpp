@@ -60,10 +60,11 @@ void RepositoryLink::use_reloaded() {
   if (second_ && of_second.repo == second_->url()) second_->reload(repository_options(of_second));
 }
 
-Result<std::set<std::uint64_t>> read_all_notices(const RepositoryLink& link, const std::stop_token& stop) {
+Result<std::set<std::uint64_t>> read_all_notices(const RepositoryLink& link, std::uint64_t term,
+                                                 const std::stop_token& stop) {
   std::set<std::uint64_t> notices;
   TRY(link.look(WhichRepo::kFirst).take(*link.repository(), stop, [&]() -> Result<> {
-    notices = TRY(repo::read_notices(*link.repository(), stop));
+    notices = TRY(repo::read_notices(*link.repository(), term, stop));
     return {};
   }));
   return notices;

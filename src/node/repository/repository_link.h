@@ -49,7 +49,7 @@ class RepositoryLink {
 };
 
 // Requires a repository. Its errors are those of a WholeLook.
-[[nodiscard]] Result<std::set<std::uint64_t>> read_all_notices(const RepositoryLink& link,
+[[nodiscard]] Result<std::set<std::uint64_t>> read_all_notices(const RepositoryLink& link, std::uint64_t term,
                                                                const std::stop_token& stop);
 
 }  // namespace tideline

@@ -10,6 +10,7 @@
 #include "node/roles/notices.h"
 #include "node/roles/record_check.h"
 #include "node/roles/rival_check.h"
+#include "node/roles/sites/archive_fill.h"
 #include "repair/executor.h"
 #include "repo/archive/archive_reader.h"
 #include "runtime/fault.h"
@@ -310,6 +311,7 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
   } else if (abandons) {
     claim.breaks.add({.kind = Break::Kind::kAbandonment, .timeline = claim.claimed});
   }
+  note_leaders_fill(claim, links.config.data_dir);
   const bool gives_notice = election_needs_notice(claim, probed);
   if (gives_notice) TRY(give_notice(links, record, losses.gone_for_good(), called_off));
   TRY(fault_point("election.before_claim"));

@@ -24,6 +24,7 @@ struct Victory {
   std::string predecessor;
   Losses losses;  // As an operator declared.
   bool accepts_loss = false;
+  std::optional<WhichRepo> fenced;  // It leads only to archive its last log there; see sites/site_fence.h.
 };
 
 // Steps 1 to 3, and fetching the best log. `probed` is what `record` was judged by. `called_off` counts until

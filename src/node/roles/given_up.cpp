@@ -10,7 +10,6 @@
 namespace tideline {
 namespace {
 
-constexpr std::size_t kMostListedCommits = 200'000;
 constexpr std::uint64_t kProgressBytes = 16 * kMiB;
 
 }  // namespace
@@ -103,10 +102,7 @@ Result<> GivenUpReader::take(const Record& record) {
   TRY(migrations_.add(record));
   TRY(found.slots.add(record));
   TRY(add_commit(discarded, record));
-  if (auto& commits = discarded.commits; commits.size() > kMostListedCommits) {
-    discarded.unlisted_bytes = commits[kMostListedCommits / 2 - 1].position.bytes_since(discarded.fork);
-    commits.erase(commits.begin(), commits.begin() + kMostListedCommits / 2);
-  }
+  limit_commits(discarded);
   if (at_.offset() / kProgressBytes != record.end.offset() / kProgressBytes)
     progress_(at_.bytes_since(discarded.fork), discarded.log_bytes);
   at_ = record.end;

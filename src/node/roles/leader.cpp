@@ -14,6 +14,8 @@
 #include "node/roles/members_mark.h"
 #include "node/roles/notices.h"
 #include "node/roles/rival_check.h"
+#include "node/roles/sites/promoted_numbers.h"
+#include "node/roles/sites/site_fence.h"
 #include "node/roles/write_stop.h"
 #include "repair/damaged_pages.h"
 #include "repo/archive/archive_reader.h"
@@ -121,6 +123,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   interrupt.emplace(turn_.stop, [&instance] { instance.interrupt(); });
   instance.database().set_standby_horizon(Lsn());
   Result<> promoted = instance.promote(*sender_, *links_.records.known(), standing_.primary_clock());
+  if (promoted) promoted = pass_promoted_numbers(victory_.claim, instance.database());
   if (promoted) promoted = leave_lost_numbers_behind(storage_, instance.database(), victory_.claim);
   interrupt.reset();
   // A damaged node must not campaign again.
@@ -158,6 +161,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   const Task forgetting = start_task("lost-numbers", [this](const std::stop_token& stop) {
     forget_lost_numbers_once_saved(storage_, stop);
   });
+  const Task forgetting_promoted = start_forgetting_promoted_numbers(links_, log);
   const Task watch = start_task("successor-watch", std::bind_front(&Leader::watch_for_successor, this));
   const Result<> outcome = tend(reason, order);
   ended_because_ = outcome.error().message;
@@ -335,6 +339,12 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
   Instance& instance = *service_.instance();
   const Lsn archived_at_start = archived_earlier(storage_, links_);
   for (bool open = false; !turn_.stop.stop_requested();) {
+    if (const std::optional<WhichRepo> fenced = fence_met()) {
+      writes_stopped_ = true;
+      stand_down(*fenced, *fenced == WhichRepo::kFirst ? *archiver_ : second_->duty(), storage_, standing_,
+                 links_, service_, turn_);
+      return fail(ErrorCode::kStopped, "another site was promoted");
+    }
     if (const std::string asker = take_stop_asker(); !asker.empty()) {
       writes_stopped_ = true;
       stop_writes_for(asker, *this, storage_, standing_, links_, service_, turn_.stop);
@@ -529,6 +539,12 @@ std::vector<StandbyProgress> Leader::standbys() const {
 void Leader::stop_writes(std::string asker) {
   const MutexLock lock(mutex_);
   stop_asker_ = std::move(asker);
+}
+
+std::optional<WhichRepo> Leader::fence_met() const {
+  if (second_ && second_->fenced()) return WhichRepo::kSecond;
+  if (presence_ && presence_->fenced()) return WhichRepo::kFirst;
+  return victory_.fenced;
 }
 
 std::string Leader::take_stop_asker() {

@@ -72,6 +72,7 @@ class Leader {
   void watch_for_successor(const std::stop_token& stop);
   [[nodiscard]] Result<> finish_replay(Lsn started);
   [[nodiscard]] Result<> tend(const std::string& reason, Order* order);
+  [[nodiscard]] std::optional<WhichRepo> fence_met() const;
   [[nodiscard]] std::string take_stop_asker();
   [[nodiscard]] Lsn standby_horizon(const std::vector<StandbyProgress>& standbys);
   [[nodiscard]] std::optional<std::string> reason_to_refuse_clients(

@@ -25,8 +25,10 @@ Result<Timeline> last_noted_loss(Links& links, const Losses& losses, const std::
   const Result<> read = WholeLook().take(*repository, stop, [&]() -> Result<> {
     TRY(repository->connect(stop));
     for (const auto& object : TRY(repository->list(kFolder, stop)).objects) {
-      if (const auto numbers = repo::numbers_in<2>(object.name))
-        last = std::max(last, Timeline{numbers->front(), numbers->back()});
+      const auto numbers = repo::numbers_in<2>(object.name);
+      const Timeline noted = numbers ? Timeline{numbers->front(), numbers->back()} : Timeline();
+      // One of a later term would carry this site past the fence.
+      if (term_of(noted) == links.records.term()) last = std::max(last, noted);
     }
     return {};
   });
@@ -42,7 +44,9 @@ void record_loss(Links& links, ShardRecord& claim, Timeline last_noted, const Lo
                  const std::stop_token& stop) {
   const auto is_noted = [&](const Break& known) { return known.began(last_noted); };
   const bool is_known = last_noted == Timeline() || std::ranges::any_of(claim.breaks.entries(), is_noted);
-  claim.breaks.add({.kind = Break::Kind::kLoss, .timeline = claim.claimed, .follows_forgotten = !is_known});
+  claim.breaks.add({.kind = losses.takeover ? losses.takeover->kind : Break::Kind::kLoss,
+                    .timeline = claim.claimed,
+                    .follows_forgotten = !is_known});
   if (!links.repo.repository() || losses.repository) return;
   // Refusing would leave the operator only --without-repository, which gives up the archived writes too.
   if (const Result<> stored = store_note(*links.repo.repository(), claim.claimed, stop); !stored)

@@ -58,11 +58,12 @@ std::uint64_t count_unfinished_leap(const Breaks& breaks, std::uint64_t reached)
 // another loss, and one more may have had the very number that this one now has.
 std::uint64_t count_forgotten_leaps(const History& history, const Breaks& breaks, std::uint64_t loss) {
   const std::uint64_t reached = reached_by(history, loss - 1);
-  return count_unfinished_leap(breaks, reached) + kMostLeapsPerTimeline * (loss - 1 - reached) + 1;
+  return count_unfinished_leap(breaks, reached) +
+         kMostLeapsPerTimeline * timelines_between(reached, loss - 1) + 1;
 }
 
 // So it is if the repository said so, or if `recover-etcd` may have recorded the loss. That starts no
-// timeline of its own.
+// timeline of its own. A promotion, which knows nothing of the other site's losses, passes for one too.
 bool may_follow_forgotten(const History& history, const ShardRecord& claim, std::uint64_t loss) {
   const auto is_unleapt = [&](const Break& each) {
     return each.follows_forgotten && each.timeline.number >= reached_by(history, loss - 1);
@@ -79,7 +80,7 @@ std::uint64_t count_lost_leaps(const History& history, const Breaks& breaks, std
   const std::uint64_t reached = reached_by(history, last_served);
   const bool lacks_a_loss = breaks.count_losses(reached, last_served) > 0;
   return count_unfinished_leap(breaks, reached) +
-         (lacks_a_loss ? kMostLeapsPerTimeline * (last_served - reached) : 0);
+         (lacks_a_loss ? kMostLeapsPerTimeline * timelines_between(reached, last_served) : 0);
 }
 
 Result<> keep_lost_numbers(Storage& storage, const ShardRecord& record, Lsn fork) {
@@ -147,7 +148,8 @@ Result<> leave_lost_numbers_behind(Storage& storage, txn::Database& database, co
   const Break last = claim.breaks.last_loss();
   // 0.4.0 recorded a rollback as a loss and a restore, and no release since has leapt for that.
   const bool is_old_rollback = last.timeline.id == 0 && last.timeline.number == claim.last_restore();
-  const std::uint64_t loss = last.kind == Break::Kind::kLoss && !is_old_rollback ? last.timeline.number : 0;
+  const bool is_unread = last.kind == Break::Kind::kLoss || last.kind == Break::Kind::kPromotion;
+  const std::uint64_t loss = is_unread && !is_old_rollback ? last.timeline.number : 0;
   const std::uint64_t recorded = claim.timeline.number;
   std::uint64_t lost_leaps = 0;
   if (const History history = log.history(); loss != 0) {

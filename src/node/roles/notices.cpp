@@ -52,7 +52,8 @@ class Notice {
         while (sleep_for(links_.config.failover_timeout / 4, done) && !ask_members(patience, done)) continue;
         enough.source().request_stop();
       });
-      const Result<> stored = repo::store_notice(*links_.repo.repository(), notice_, enough.token());
+      const Result<> stored =
+          repo::store_notice(*links_.repo.repository(), links_.records.term(), notice_, enough.token());
       in_repository_ = stored.has_value();
       if (!stored && stored.error().code != ErrorCode::kStopped) repositorys_excuse_ = stored.error().message;
     }

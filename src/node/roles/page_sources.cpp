@@ -1,6 +1,7 @@
 #include "node/roles/page_sources.h"
 
 #include "node/config/settings.h"
+#include "node/roles/sites/archive_fill.h"
 #include "repair/log_excerpt.h"
 
 namespace tideline {
@@ -39,7 +40,7 @@ RepairFacts repair_facts(const Config& config, const DataFolder& folder, const S
   return {.state = folder.control().state(),
           .log_end = folder.has_log() ? std::optional(folder.log().end()) : std::nullopt,
           .primary = primary,
-          .breaks = record.breaks,
+          .breaks = breaks_for_folder(folder.control(), record, primary.history),
           .cache_bytes = config.cache_size,
           .redo_distance = config.redo_distance};
 }

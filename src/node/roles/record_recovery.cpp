@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "node/roles/archived_log.h"
 #include "node/roles/loss_notes.h"
+#include "node/roles/rival_check.h"
 #include "shard/notice.h"
 #include "shard/rivals.h"
 #include "shard/sync_set.h"
@@ -54,7 +55,7 @@ Result<ArchivedLog> read_archives_unless_away(Links& links, const ShardRecord& r
 Result<Notices> read_repositorys_notices(Links& links, const Losses& losses, const std::stop_token& stop) {
   const auto& repository = links.repo.repository();
   if (!repository || losses.repository) return Notices();
-  Result<Notices> notices = read_all_notices(links.repo, stop);
+  Result<Notices> notices = read_all_notices(links.repo, links.records.term(), stop);
   if (notices) return notices;
   return fail(ErrorCode::kUnavailable,
               "the repository may know of later members, and cannot be read: {}. Bring it back, or if it is "
@@ -131,6 +132,17 @@ void leave_out(ShardRecord& record, const Names& names) {
   if (record.members.size() < record.newcomers.size() + 2 && !record.growing) record.newcomers.clear();
 }
 
+// No write was saved under such a record. But one that a promotion has replaced must not come back.
+Result<ShardRecord> recover_following(Standing& standing, Links& links, const ShardRecord& known,
+                                      ShardRecord record) {
+  const std::vector<NodeReport> reports = TRY(ask_everyone(standing, links, record, {.patience = kPatience}));
+  TRY(check_against_members(known, reports));
+  record.revision = TRY(revision_to_replace(links, known, reports));
+  if (record.member(record.primary) == nullptr) record.primary = record.members.front().name;
+  record.begin_epoch();
+  return store(links, record, standing.stopping());
+}
+
 }  // namespace
 
 Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const Losses& losses,
@@ -148,6 +160,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   leave_out(record, losses.members);
   if (record.members.empty())
     return fail(ErrorCode::kInvalid, "that would leave no member; restore the shard");
+  if (!known.follows.empty()) return recover_following(standing, links, known, std::move(record));
   record.timeline = {};  // Nobody knows any more which timeline was recorded, so all count.
 
   // The archive is read before the members are asked, since a primary may still be adding to both.

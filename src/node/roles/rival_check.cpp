@@ -49,7 +49,7 @@ class Witnesses {
     if (!links_.repo.repository()) return notices_.keep(std::nullopt);
     reader_ = start_task("notice-reader", [this, reports, decides](const std::stop_token& done) {
       const EitherStop either(stop_, done);
-      const Result<Notices> read = read_all_notices(links_.repo, either.token());
+      const Result<Notices> read = read_all_notices(links_.repo, term_of(record_.claimed), either.token());
       is_slow_ = failed_for(ErrorCause::kUnfinishedLook, read);
       notices_.keep(read ? std::optional(*read) : std::nullopt);
       if (decides && read && !has_rivals_notice(*read, record_, reports)) settled_.source().request_stop();

@@ -16,6 +16,9 @@
 #include "node/roles/members_mark.h"
 #include "node/roles/peer_service.h"
 #include "node/roles/rollback.h"
+#include "node/roles/sites/archive_fill.h"
+#include "node/roles/sites/archive_follower.h"
+#include "node/roles/sites/site_fence.h"
 #include "node/watches/health_watch.h"
 #include "repair/damaged_pages.h"
 #include "repo/restore/restore.h"
@@ -30,6 +33,8 @@ void close_if_rolled_back(const ShardRecord& record, Standing& standing, Service
   if (service.instance() != nullptr && predates_rollback(record, standing.report()))
     service.close_instance(NodeState::kRewinding, "the shard was rolled back");
 }
+
+bool is_promotion(const Turn& turn) { return turn.order && turn.order->losses().takeover; }
 
 // Carries out what the machine of shard/role.h decides, for one turn.
 class Driver {
@@ -91,8 +96,13 @@ class Driver {
 
   Result<role::Event> perform(role::ReadRecord /*read*/) {
     ShardRecord record = TRY(links_.records.refresh(turn_.stop));
-    if (links_.is_member(record)) return role::RecordRead{std::move(record)};
+    if (is_promotion(turn_)) {
+      const NodeReport own = standing_.report();
+      TRY(end_following(record, own.name, own.history, own.end, *turn_.order->losses().takeover));
+    }
+    if (links_.is_member(record) && record.follows.empty()) return role::RecordRead{std::move(record)};
     standing_.end_turn();
+    if (!record.follows.empty()) return fail(only_follows());
     return fail(ErrorCode::kDenied, "{} was removed from the shard", config_.name);
   }
 
@@ -125,10 +135,12 @@ class Driver {
   // Once the claim is made, this returns only when the node has lost or been deposed.
   Result<> stand_for_election(const role::Stand& stand) {
     Order* const order = turn_.order.get();
+    const std::optional<WhichRepo> fenced = TRY(look_for_fence(standing_, links_, stand.record));
     standing_.set_activity(Standing::Activity::kCampaigning);
     auto victory = campaign(storage_, standing_, links_, service_, stand.record, stand.reports,
                             order != nullptr ? order->mandate() : Mandate::kNone,
                             order != nullptr ? order->losses() : Losses(), turn_.stop);
+    if (victory) victory->fenced = fenced;
     const Result<> outcome =
         victory ? Leader(storage_, standing_, links_, service_, repairs_, *std::move(victory))
                       .run(stand.why, order)
@@ -172,6 +184,10 @@ Result<> get_ready(Storage& storage, Standing& standing, Links& links, Service& 
                    Mending& mending, const std::stop_token& stop) {
   const Result<> opened = storage.open_log();
   const ControlState state = storage.control().state();
+  // The shard was promoted while this node filled.
+  if (repo::is_unfinished_restore(state) &&
+      !FolderFill::of(links.config.data_dir, *links.records.known()).source.empty())
+    repairs.resync_wanted = ResyncCause::kLogGone;
   const bool resync_wanted = repairs.resync_wanted != ResyncCause::kNone;
   if (!resync_wanted && state.condition == Condition::kUnusable) {
     if (service.instance() != nullptr) service.close_instance(NodeState::kCatchingUp, state.unusable_because);
@@ -206,6 +222,10 @@ Result<> get_ready(Storage& storage, Standing& standing, Links& links, Service& 
                     links.config.name, links.config.peer_address.to_string());
     service.close_instance(NodeState::kCatchingUp, reason);
     return fail(ErrorCode::kDenied, "{}", reason);
+  }
+  if (const Result<> unfenced = require_unfenced(*links.records.known()); !unfenced) {
+    service.close_instance(NodeState::kCatchingUp, unfenced.error().message);
+    return unfenced;
   }
   close_if_rolled_back(*links.records.known(), standing, service);
   return {};
@@ -245,7 +265,8 @@ Result<> check_volumes(Storage& storage, Standing& standing, const Links& links,
 bool is_restored_elsewhere(const ControlState& state, const ShardRecord& record, const Config& config) {
   const bool restored =
       state.shard_id.empty() && state.condition == Condition::kSound && !state.history.entries().empty();
-  return restored && (record.claimed != Timeline() || record.primary != config.name);
+  return restored &&
+         (record.claimed != Timeline() || record.primary != config.name || !record.follows.empty());
 }
 
 // A folder that knows its shard answers its peers without etcd, which lets them recover etcd.
@@ -263,7 +284,7 @@ Result<> join_shard(Storage& storage, Standing& standing, Links& links, const Re
         links.config.data_dir.string(), found.consistency_point, record.name, links.config.name);
   }
   // The others wait for the first node. If it answered, they would start the shard empty.
-  if (repo::is_unfinished_restore(found) && record.timeline == Timeline()) {
+  if (repo::is_unfinished_restore(found) && record.timeline == Timeline() && record.follows.empty()) {
     return fail(ErrorCode::kDenied,
                 "the restore into {} did not finish. Stop {}, and run the same restore again; or empty that "
                 "folder, to start the shard without data",
@@ -317,6 +338,11 @@ void run_roles(Storage& storage, Standing& standing, Links& links, Service& serv
     has_volumes = ready.has_value();
     if (ready && may_have_staged) ready = settle_rollback(storage, standing, links, repairs);
     may_have_staged = may_have_staged && !ready;
+    if (ready && links.records.follows() && !is_promotion(*turn)) {
+      if (turn->order) turn->order->answer(fail(only_follows()));
+      follow_archive(storage, standing, links, service, repairs, *turn);
+      continue;
+    }
     if (ready) ready = get_ready(storage, standing, links, service, repairs, mending, turn->stop);
     if (ready) {
       Driver(storage, standing, links, service, repairs, *turn).run();

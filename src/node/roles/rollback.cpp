@@ -38,11 +38,13 @@ Lsn fork_of(const History& own, const repo::RestorePlan& plan) {
 // A restore left the pages blank that were free then. No version or log tells which of them were in use
 // earlier, and an earlier backup would fill others that the nodes have blank (I1).
 Result<> require_no_restore_since(Lsn position, const History& history, const ShardRecord& record) {
+  const Break refill = record.breaks.last_refill();
   for (const auto& [timeline, start] : history.entries()) {
-    if (timeline.number > record.last_restore() || start < position) continue;
+    if (timeline.number > refill.timeline.number || start < position) continue;
     return fail(ErrorCode::kUnsupported,
-                "the shard was rolled back to a restored folder since that target or its full backup. Stop "
-                "it, and use `tideline restore --reuse` and `tideline rollback NODE`");
+                "the shard was {} since that target or its full backup. Stop "
+                "it, and use `tideline restore --reuse` and `tideline rollback NODE`",
+                refill == record.breaks.last_promotion() ? "promoted" : "rolled back to a restored folder");
   }
   return {};
 }

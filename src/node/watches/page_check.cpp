@@ -79,6 +79,7 @@ void PageCheck::run(const std::stop_token& stop) {
   for (Instant due = now(); rest(std::min(interval / static_cast<std::int64_t>(steps), kLongestGap), stop);) {
     const ControlState state = storage_.control().state();
     if (!standing_.view().serving() || state.lacks_pages() || state.gap_from) continue;
+    if (links_.records.follows()) continue;  // Its nodes may have been filled from different backups.
     steps = state.page_count / kStepPages + 1;
     if (now() >= next_recheck) {
       next_recheck = now() + std::min(interval, kLongestGap);

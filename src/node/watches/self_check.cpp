@@ -61,6 +61,7 @@ void SelfCheck::look(const std::stop_token& stop) {
 }
 
 Result<Rehearsal> SelfCheck::rehearse(const std::stop_token& stop) {
+  if (links_.records.follows()) return fail(only_follows());
   const std::optional<ShardRecord> record = links_.records.known();
   if (!standing_.view().serving() || !record || record->electing() || !links_.is_member(*record))
     return fail(ErrorCode::kUnavailable, "{} is changing its role", links_.config.name);

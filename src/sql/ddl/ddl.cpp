@@ -214,11 +214,11 @@ void check_stored_setting(const Runtime& runtime, std::string_view name, std::st
 }
 
 bool adopt_catalog(txn::Transaction& transaction, const Catalog& catalog, const std::string& superuser,
-                   const std::string& verifier, const std::string& shard_id) {
+                   const std::string& verifier, const std::string& shard_id, bool is_from_other_site) {
   CatalogWriter writer(transaction);
   const bool needs_mark = !catalog.roles.empty() && !catalog.has_upgrade_mark();
   if (needs_mark) writer.put_upgrade_mark();
-  if (!catalog.roles.empty() && catalog.shard_id == shard_id) return needs_mark;
+  if (!catalog.roles.empty() && catalog.shard_id == shard_id && !is_from_other_site) return needs_mark;
   const StoredRole* known = catalog.find_role(superuser);
   StoredRole role = known != nullptr ? *known : StoredRole{.oid = writer.new_oid(), .name = superuser};
   role.verifier = verifier;

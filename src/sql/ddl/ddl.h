@@ -38,6 +38,6 @@ void check_stored_setting(const Runtime& runtime, std::string_view name, std::st
 // Makes the catalog belong to this shard, with this superuser, and gives one of 0.4.0 or earlier its upgrade
 // mark. False if nothing was left to do.
 bool adopt_catalog(txn::Transaction& transaction, const Catalog& catalog, const std::string& superuser,
-                   const std::string& verifier, const std::string& shard_id);
+                   const std::string& verifier, const std::string& shard_id, bool is_from_other_site);
 
 }  // namespace tideline::sql
