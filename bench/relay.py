@@ -19,6 +19,8 @@ class Relay(socketserver.ThreadingTCPServer):
         super().__init__(("127.0.0.1", port), Connection)
         self.server_port, self.round_trip_s, self.bytes_a_second = server_port, round_trip_s, bytes_a_second
         self.answered_bytes = 0
+        self.open = threading.Event()  # Without it, requests hang.
+        self.open.set()
         self.link, self.free_at = threading.Lock(), 0.0
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -50,6 +52,7 @@ class Connection(socketserver.BaseRequestHandler):
     def pass_requests(self, far: socket.socket) -> None:
         with suppress(OSError):
             while data := self.request.recv(1 << 20):
+                self.server.open.wait()
                 if self.answered:
                     self.answered = False
                     time.sleep(self.server.round_trip_s)
