@@ -13,9 +13,10 @@ import urllib.error
 import harness
 import psycopg
 import pytest
-from gateways import LEDGER, KeylessPayers, await_port, gateway_metrics, gateway_page, own_gateway
+from gateways import KeylessPayers, await_port, gateway_metrics, gateway_page, own_gateway
 from harness import STEADY, eventually, running_release, sql, tideline
 from messages import Wire, query
+from paying import LEDGER
 from postgres import postgres_program
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 

@@ -11,35 +11,15 @@ import urllib.request
 import harness
 import psycopg
 from harness import PATIENCE_S, eventually, set_flags, sql
+from paying import LEDGER, STYLES
 
 from bench.tools import free_ports
-
-# Nothing is unique in it, so a payment that is made twice shows twice.
-LEDGER = "CREATE TABLE paid (payer int, number int, serial bigserial)"
-PAY = "INSERT INTO paid (payer, number) VALUES (%s, %s) RETURNING serial"
-
-
-def pay_alone(connection, payment):
-    return connection.execute(PAY, payment).fetchone()[0]
-
-
-def pay_in_block(connection, payment):
-    with connection.transaction():
-        return pay_alone(connection, payment)
-
-
-def pay_in_pipeline(connection, payment):
-    with connection.pipeline():
-        connection.execute("BEGIN")
-        cursor = connection.execute(PAY, payment)
-        connection.execute("COMMIT")
-    return cursor.fetchone()[0]
 
 
 class KeylessPayers:
     """Each keeps one connection for good. Any error but 40001 ends it, and fails the test."""
 
-    def __init__(self, conninfo, styles=(pay_alone, pay_in_block, pay_in_pipeline) * 2):
+    def __init__(self, conninfo, styles=STYLES * 2):
         self.conninfo, self.stopping = conninfo, threading.Event()
         self.paid, self.refused, self.failures = [{} for _ in styles], [], []
         self.threads = [

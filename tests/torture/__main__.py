@@ -13,6 +13,7 @@ from pathlib import Path
 from bench.tools import free_ports
 
 from . import episodes, record, scale, story
+from .shard import PROGRAM, has_gateway
 from .trial import WEIGHTS, Plan, torture, watch
 from .verdict import Verdict, judge
 
@@ -111,6 +112,7 @@ def main() -> Verdict:
     for seed in range(options.seed, options.seed + options.rounds):
         this = plan(seed)
         this.settings, this.episodes, this.deck = options.set, options.episode, options.draw
+        this.gateway = has_gateway(PROGRAM)
         if not options.episode:
             this.on_demand, this.second_repository = True, seed % 2 == 1
         total += torture(this)

@@ -17,6 +17,7 @@ from typing import Any
 import psycopg
 
 from . import ledger
+from .keyless import PAYERS, KeylessPayer
 from .record import Event, Recorder
 
 Connection = psycopg.Connection[Any]
@@ -268,13 +269,18 @@ class Migrator:
 class Load:
     """The clients' processes, and pgbench beside them."""
 
-    def __init__(self, folder: Path, nodes: dict[str, str], seed: int, patience: float, rate: int) -> None:
+    def __init__(
+        self, folder: Path, nodes: dict[str, str], gateway: str, seed: int, patience: float, rate: int
+    ) -> None:
+        self.gateway = gateway  # Its conninfo, if there is one.
         self.folder, self.nodes, self.seed, self.patience, self.rate = folder, nodes, seed, patience, rate
         context = multiprocessing.get_context("spawn")
         self.stopping, self.resting = context.Event(), context.Event()
         self.in_flight = context.RawArray("q", ledger.BULK_CLIENTS.start)  # Each writer's entry, or 0.
+        self.paying = context.RawArray("b", PAYERS)
         self._resters: list[None] = []
-        parts = [context.Process(target=self._run, args=(part,)) for part in range(WRITER_PROCESSES + 1)]
+        count = WRITER_PROCESSES + (2 if gateway else 1)
+        parts = [context.Process(target=self._run, args=(part,)) for part in range(count)]
         for process in parts:
             process.start()
         self._processes = parts
@@ -293,7 +299,7 @@ class Load:
         self.resting.set()
         deadline = time.monotonic() + self.patience
         time.sleep(0.05)
-        while any(self.in_flight) and time.monotonic() < deadline:
+        while any([*self.in_flight, *self.paying]) and time.monotonic() < deadline:
             time.sleep(0.01)
         try:
             yield
@@ -309,6 +315,8 @@ class Load:
         if part < WRITER_PROCESSES:
             clients = range(part, len(self.in_flight), WRITER_PROCESSES)
             jobs = [(self._write, Writer(client, self.seed, recorder, watchdog)) for client in clients]
+        elif part > WRITER_PROCESSES:
+            jobs = [(self._pay_without_keys, KeylessPayer(payer, recorder)) for payer in range(PAYERS)]
         else:
             jobs = [(self._read, Reader(node, self.seed, recorder, watchdog)) for node in self.nodes]
             jobs += [(self._migrate, Migrator(self.seed, recorder, watchdog))]
@@ -324,10 +332,10 @@ class Load:
         parent = multiprocessing.parent_process()
         return not self.stopping.is_set() and parent is not None and parent.is_alive()
 
-    def _connections(self, choose: Callable[[], str], **options: str) -> Iterator[Connection]:
+    def _connections(self, conninfo: Callable[[], str], **options: str) -> Iterator[Connection]:
         while self._goes_on(0.03):
             try:
-                connection = connect(self.nodes[choose()], **options)
+                connection = connect(conninfo(), **options)
             except psycopg.OperationalError:
                 continue
             with contextlib.closing(connection):
@@ -340,7 +348,7 @@ class Load:
         def choose() -> str:
             favourite.append(favourite.pop() if favourite and rng.random() < 0.5 else next(nodes))
             del favourite[:-1]
-            return favourite[0]
+            return self.nodes[favourite[0]]
 
         for connection in self._connections(choose, target_session_attrs="read-write"):
             if rng.random() < 0.3:
@@ -357,14 +365,24 @@ class Load:
                 writer.send(connection, write, self.patience, at_once)
                 self.in_flight[writer.client] = 0
 
+    def _pay_without_keys(self, payer: KeylessPayer) -> None:
+        rng = random.Random(f"{self.seed} payer {payer.payer}")
+        for connection in self._connections(lambda: self.gateway):
+            logged_in = time.monotonic()
+            while not connection.closed and self._goes_on(rng.expovariate(200)):
+                if not self.resting.is_set():
+                    self.paying[payer.payer] = 1
+                    payer.pay(connection, logged_in)
+                    self.paying[payer.payer] = 0
+
     def _read(self, reader: Reader) -> None:
-        for connection in self._connections(lambda: reader.node):
+        for connection in self._connections(lambda: self.nodes[reader.node]):
             while not connection.closed and self._goes_on(reader.rng.expovariate(40)):
                 reader.read(connection, self.patience)
 
     def _migrate(self, migrator: Migrator) -> None:
         nodes = itertools.cycle(self.nodes)
-        for connection in self._connections(lambda: next(nodes), target_session_attrs="read-write"):
+        for connection in self._connections(lambda: self.nodes[next(nodes)], target_session_attrs="read-write"):
             while not connection.closed and self._goes_on(migrator.rng.uniform(0, 2)):
                 if not self.resting.is_set():
                     migrator.migrate(connection, self.patience)

@@ -46,7 +46,7 @@ SETUP = [
         SELECT n, 0, 0, repeat(md5(n::text), 4) FROM generate_series(1, {BACKGROUND_ROWS}) AS n""",
 ]
 
-REMOVAL = "DROP TABLE IF EXISTS accounts, entries, documents, batches, ballast, background, movements"
+REMOVAL = "DROP TABLE IF EXISTS accounts, entries, documents, batches, ballast, background, movements, paid"
 
 FOREIGN_KEYS = [
     "ALTER TABLE entries ADD FOREIGN KEY (payer) REFERENCES accounts",

@@ -161,6 +161,10 @@ def known_settings(program: Path) -> set[str]:
     return known
 
 
+def has_gateway(program: Path) -> bool:
+    return "gateway" in subprocess.run([program, "--help"], capture_output=True, text=True).stdout
+
+
 @functools.cache
 def fault_points(prefix: str = "") -> list[str]:
     sources = "".join(path.read_text() for path in ROOT.glob("src/**/*.cpp"))

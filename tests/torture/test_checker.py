@@ -93,6 +93,27 @@ def test_a_record_without_its_final_entries_fails(history):
     assert [rule for rule, _ in judge(by_type(history.commits)).violations] == ["unfinished"]
 
 
+@pytest.mark.parametrize(
+    ("outcome", "serials", "command", "rules"),
+    [
+        ("acknowledged", [7], "switchover", set()),
+        ("acknowledged", [], "rollback", {"lost write"}),
+        ("acknowledged", [8], "switchover", {"altered write"}),
+        ("acknowledged", [7, 8], "switchover", {"paid twice"}),
+        ("refused", [], "switchover", set()),
+        ("refused", [7], "switchover", {"refused write appears"}),
+        ("unknown", [7], "switchover", {"commit in doubt"}),
+        ("unknown", [7], "rollback", set()),
+        ("unknown", [7, 8], "rollback", {"paid twice"}),
+    ],
+)
+def test_a_payment_without_a_key(history, outcome, serials, command, rules):
+    history.add("command", 4, words=[command], code=0, errors="", interrupted=False, must=False)
+    history.add("payment", payer=0, number=0, serial=7, outcome=outcome, logged_in=1)
+    history.add("paid", 1000, rows=[[0, 0, serial] for serial in serials])
+    assert history.rules() == rules
+
+
 def test_lost_write(history):
     assert history.rules(lost=[history.commits[-1]["id"]]) == {"lost write"}
 

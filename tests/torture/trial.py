@@ -13,6 +13,7 @@ import psycopg
 from psycopg.conninfo import conninfo_to_dict
 
 from bench.tools import free_ports
+from tests.support import paying
 from tests.support.stalls import Stalled, Steps
 
 from . import disasters, episodes, ledger, mounts, predicaments, second_repository
@@ -45,6 +46,7 @@ class Plan:
     deck: Sequence[Episode] = ()  # What to draw from; by default, all.
     on_demand: bool = False  # Whether some restores are.
     second_repository: bool = False
+    gateway: bool = False  # Whether some pay through one, without keys.
 
 
 def seeded_settings(rng: random.Random, known: set[str]) -> list[str]:
@@ -108,7 +110,7 @@ class Trial:
             try:
                 with self.on_primary() as connection:
                     undoing = [] if tries_left == TRIES_TO_CREATE - 1 else [ledger.REMOVAL]
-                    for statement in undoing + ledger.SETUP + ledger.FOREIGN_KEYS:
+                    for statement in undoing + ledger.SETUP + ledger.FOREIGN_KEYS + [paying.LEDGER]:
                         connection.execute(statement)
                 break
             except psycopg.OperationalError:
@@ -120,12 +122,17 @@ class Trial:
                 self.shard.recorder.add("figures", **{"ledgers begun again": 1})
         self.await_replay()
 
+    def start_gateway(self) -> str:
+        self.shard.require("cluster", "start", "gateway", "--set", "primary_wait=5min")
+        return str(self.shard.require("status", "--json").json()["gateway_conninfo"])
+
     @contextlib.contextmanager
     def clients(self) -> Iterator[Load]:
         plan = self.plan
         clients = Load(
             self.shard.recorder.folder,
             self.nodes,
+            self.start_gateway() if plan.gateway else "",
             plan.seed,
             plan.patience / 20,
             plan.background_rate,
@@ -157,6 +164,7 @@ class Trial:
             # This waits for any write that is still running though its client has given up.
             connection.execute(f"SELECT id FROM accounts WHERE id < {ledger.CLIENTS} FOR UPDATE")
             rows = connection.execute(f"SELECT {', '.join(ledger.ENTRY_COLUMNS)} FROM entries").fetchall()
+            recorder.add("paid", rows=connection.execute("TABLE paid").fetchall())
         recorder.add("entries", rows=rows)
         end, watchdog = self.await_replay(), Watchdog()
         for name, conninfo in self.nodes.items():

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from .check_commits import Violation, check_commits
 from .check_operations import check_operations, rejoins
 from .check_progress import lacking
+from .keyless import check_keyless
 from .record import Events
 
 SHOWN_OF_EACH_RULE = 3
@@ -34,11 +35,12 @@ class Verdict:
 
 def judge(events: Events) -> Verdict:
     unmet = [("expectation", event["what"]) for event in events["unmet"]]
-    return Verdict([*check_commits(events), *check_operations(events), *unmet], count(events))
+    return Verdict([*check_commits(events), *check_operations(events), *check_keyless(events), *unmet], count(events))
 
 
 def count(events: Events) -> Counter[str]:
     counts = Counter(f"writes {write['outcome']}" for write in events["write"])
+    counts.update(f"payments without keys {payment['outcome']}" for payment in events["payment"])
     counts.update("restores" if "target_between" in r else "reads" for r in events["read"] if r["answers"])
     counts.update(f"faults: {fault['fault']}" for fault in events["fault"])
     counts.update(f"errors: {e['sqlstate']}" for e in events["write"] + events["read"] if e.get("sqlstate"))
