@@ -2,6 +2,7 @@
 """What the gateway costs, and how long its slowest payer pauses when the primary changes. All links use TLS.
 
 A pause is the longest wait of any payment, from when it was due, so it includes working off the backlog.
+An upgrade is a switchover to a node that has only just started.
 """
 
 import argparse
@@ -22,7 +23,8 @@ from load import Generator
 from screen import Screen
 from shards import Tideline
 
-FAULTS = ("switchover", "crash", "freeze")
+FAULTS = ("switchover", "upgrade", "crash", "freeze")
+CALM_S = 1.5
 
 
 def use_tls(shard: Tideline, folder: Path) -> None:
@@ -85,30 +87,53 @@ def measure_cost(rig: drill.Drill, shard: Tideline) -> dict[str, list[dict[str, 
     return runs
 
 
-def change_primary(rig: drill.Drill, shard: Tideline, fault: str) -> dict[str, Any]:
-    rig.screen.step(f"A {fault} under {rig.args.rate:,} payments a second")
+def change_primary(rig: drill.Drill, shard: Tideline, fault: str) -> tuple[float, float]:
+    """Gives the times between which payments may have waited for it."""
     old = shard.primary()
-    pid = shard.pid(old)
-    load = Generator(rig.args, shard.gateway, rig.args.limit, rig.args.rate)
-    rig.loads.append(load)
-    time.sleep(rig.args.seconds)
+    pid, successor = shard.pid(old), next(name for name in shard.names() if name != old)
+    if fault == "upgrade":
+        shard.run("cluster", "stop", successor)
+        shard.restart(successor)
+        shard.run("status", "--wait", "90s")
+    else:
+        time.sleep(CALM_S)
     rig.heartbeats[-1].stop()
     began = time.time()
-    if fault == "switchover":
-        shard.run("switchover")
-    else:
+    if fault in ("crash", "freeze"):
         os.kill(pid, signal.SIGKILL if fault == "crash" else signal.SIGSTOP)
+    else:
+        shard.run("switchover", *(["--to", successor] if fault == "upgrade" else []))
     rig.wait_until("another primary", lambda: shard.status()["primary"] not in (None, old))
-    time.sleep(rig.args.seconds)
-    load.stop()
+    time.sleep(CALM_S)
     if fault == "freeze":
         os.kill(pid, signal.SIGCONT)
+    ended = time.time()
     shard.restart(old)
     rig.find_primary()
+    shard.run("status", "--wait", "90s")
     rig.await_standbys()
+    return began, ended
+
+
+def measure_pauses(rig: drill.Drill, shard: Tideline) -> dict[str, Any]:
+    """The same sessions go through every fault. Their logins are not what is measured."""
+    args = rig.args
+    rig.screen.step(f"{args.clients:,} sessions pay {args.rate:,} a second through each fault")
+    load = Generator(args, shard.gateway, 0, args.rate, "--scram-iterations=1", "--login-timeout=60")
+    rig.loads.append(load)
+    faults = (args.fault or list(FAULTS)) * args.rounds
+    spans = [change_primary(rig, shard, fault) for fault in faults]
+    load.stop()
+
+    def longest(start: float, end: float) -> int:
+        return round(max((each.wait_ms for each in load.samples if start <= each.at < end), default=0))
+
+    pauses: dict[str, list[int]] = {fault: [] for fault in faults}
+    for fault, span in zip(faults, spans, strict=True):
+        pauses[fault].append(longest(*span))
     figures = {
-        "pause_ms": max(sample.wait_ms for sample in load.samples if sample.at >= began),
-        "before_ms": max((each.wait_ms for each in load.samples if began - 1 <= each.at < began), default=0),
+        "pause_ms": pauses,
+        "before_ms": max(longest(began - 0.5, began) for began, _ in spans),
         "errors": load.summary.get("errors", {}),
         "lost_connections": bool(load.summary.get("outages")),
     }
@@ -124,8 +149,8 @@ def measure(args: argparse.Namespace) -> dict[str, Any]:
         rig.start_shard()
         if not args.fault:
             result["cost"] = measure_cost(rig, rig.shard)
-        for fault in args.fault or FAULTS:
-            result[fault] = [change_primary(rig, rig.shard, fault) for _ in range(args.rounds)]
+        if args.rounds:
+            result |= measure_pauses(rig, rig.shard)
         rig.screen.step("Checking every node's books")
         result["books_right"] = rig.check_books()
     return result
@@ -143,8 +168,7 @@ def main() -> int:
     tools.prepare_path()
     result = measure(args)
     print(json.dumps(result))
-    kept_all = not any(each["lost_connections"] for fault in FAULTS for each in result.get(fault, []))
-    return 0 if result["books_right"] and kept_all else 1
+    return 0 if result["books_right"] and not result.get("lost_connections") else 1
 
 
 if __name__ == "__main__":
