@@ -202,13 +202,13 @@ class RunningGateway final : public Gateway {
     }
     const auto* startup = std::get_if<pgwire::StartupPacket>(&opening);
     if (startup == nullptr) return pgwire::fatal("08P01", "this is a gateway, and not a node");
-    using enum pgwire::Hello::Purpose;
     const auto pipe =
         std::make_shared<Pipe>(commons, visit.client,
-                               pgwire::Hello{.purpose = for_reads ? kLoginToRead : kLogin,
+                               pgwire::Hello{.purpose = pgwire::Hello::Purpose::kLogin,
                                              .startup = Bytes(startup->bytes),
                                              .client_address = client.stream().peer().to_string(),
                                              .client_has_tls = startup->encrypted,
+                                             .is_for_reads = for_reads,
                                              .cancel_secret = client.cancel_secret()},
                                visit.stop);
     TRY(admit(visit, pipe));

@@ -152,8 +152,10 @@ std::optional<Target> Nodes::await_standby(Instant deadline, const std::stop_tok
   changed_.wait_until(lock, stop, deadline, [&]() REQUIRES(mutex_) {
     // Only the next primary can tell how far the relayed writes go, so no standby could wait for them.
     if (primary_ == nullptr && !primaries_.empty() && primaries_.back().is_old) return false;
+    if (primary_ != nullptr && primary_.load()->is_old) return true;
     for (const Node& node : nodes_) {
-      if (node.word && node.word->serves && node.word->timeline_led == 0) serving.push_back({node.address});
+      if (node.word && node.word->serves && node.word->timeline_led == 0)
+        serving.push_back({.address = node.address, .pass = node.word->pass});
     }
     return !serving.empty() || primary_ != nullptr;
   });

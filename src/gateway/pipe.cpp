@@ -65,7 +65,10 @@ std::optional<sql::Diagnostic> Pipe::last_words(End end) {
   }
   const bool is_settled = is_at_rest() && !place_.has(Place::kRepeatsSyncs);
   const bool is_tied = place_.tie != sql::Tie::kNone && is_settled;  // Its node need not be asked.
-  if (end != End::kNotNow && !ticket_.empty() && !is_tied) {
+  const bool is_in_doubt = end == End::kBroken && place_.has(Place::kLacksReceipts) &&
+                           (sent_ > requests_.begin() || place_.has(Place::kInterrupted));
+  if (is_in_doubt) trouble_ = "its commits had no receipts, as on a full disk or during an upgrade";
+  if (end != End::kNotNow && !ticket_.empty() && !is_tied && !is_in_doubt) {
     if (std::exchange(broken_at_, requests_.begin()) != requests_.begin() || requests_.empty()) {
       broken_on_.clear();
       runs_ = 0;
@@ -77,7 +80,7 @@ std::optional<sql::Diagnostic> Pipe::last_words(End end) {
   }
   ++commons_.counters.unmoved;
   if (is_tied) return pgwire::cannot_move(place_.tie, true);
-  sql::Diagnostic words = pgwire::cannot_resume(is_for_reads() ? "those of the read port do not" : trouble_);
+  sql::Diagnostic words = pgwire::cannot_resume(trouble_);
   if (is_settled) {
     words.sqlstate = sql::sqlstate::kAdminShutdown;
     words.hint = "Every request has been answered. Connect again.";
@@ -265,7 +268,8 @@ Result<> Pipe::take(const Frame& frame) {
 
 Result<> Pipe::welcome(ByteView body) {
   pgwire::Welcome welcome = TRY(decode_fields<pgwire::Welcome>(body));
-  is_welcome_ = true;
+  if (!welcome.ticket.empty()) ticket_ = std::move(welcome.ticket);
+  if (std::exchange(is_welcome_, true)) return {};
   Counters& counters = commons_.counters;
   MutexLock lock(mutex_);
   session_id_ = welcome.session_id;
@@ -273,12 +277,12 @@ Result<> Pipe::welcome(ByteView body) {
   if (!std::exchange(is_logged_in_, true)) {
     ++counters.logins;
     client_id_ = welcome.session_id;
-    ticket_ = std::move(welcome.ticket);
     keeps_requests_ = !ticket_.empty();
     if (!keeps_requests_) requests_.forget_before(sent_);
     return {};
   }
   ++counters.moves;
+  place_.flags &= ~Place::kLacksReceipts;  // This link's node says so itself.
   if (std::exchange(had_receipt_, false)) ++counters.moves_with_receipt;
   counters.paused += (now() - paused_since_).count();
   sent_ = requests_.begin();

@@ -37,7 +37,7 @@ class Pipe final : public Passage, public std::enable_shared_from_this<Pipe> {
     kForGood,  // The client has been told, or has gone.
   };
 
-  [[nodiscard]] bool is_for_reads() const { return login_.purpose == pgwire::Hello::Purpose::kLoginToRead; }
+  [[nodiscard]] bool is_for_reads() const { return login_.is_for_reads; }
   // Until a link has had the session and has ended. kNotNow at the deadline.
   [[nodiscard]] End find_node(Instant deadline);
   [[nodiscard]] End use(const Target& target);

@@ -66,8 +66,9 @@ Conversation::~Conversation() {
 }
 
 void Conversation::run(sql::Engine& engine, const sql::Login& login, sql::Ticket* ticket,
-                       const Resumption* resumption) {
+                       std::function<Result<>()> give_page, const Resumption* resumption) {
   ticket_ = ticket;
+  give_page_ = std::move(give_page);
   if (ticket != nullptr)
     resumable_ = std::make_unique<Resumable>(link_, *ticket, [this] { return flush_even_if_empty(); });
   auto connected = engine.connect(login, *this);
@@ -155,6 +156,8 @@ void Conversation::serve(const Message& request) {
 
   const bool owes_ready = type == kSync || type == kQuery || type == kFunctionCall;
   if (type == kQuery || type == kBind || type == kParse) {
+    if (at_rest_ && give_page_ && ticket_->page() == 0) seek_page();
+    if (ended_) return;
     if (resumable_ && resumable_->is_crowded() && !resumable_->flush_until_acknowledged()) {
       ended_ = true;
       return;
@@ -410,6 +413,7 @@ void Conversation::end_for_closing() {
   const bool fell_behind = courier_ && courier_->has_given_up();
   const std::string reason = fell_behind ? "its notifications could not be kept" : closing_reason_();
   if (fell_behind) is_over_ = true;
+  if (resumable_ && resumable_->owes_word_of_commit() && at_rest_) std::ignore = flush();
   end(fatal(sql::sqlstate::kAdminShutdown, "terminating connection: " + reason,
             "A transaction that was still open is rolled back. Connect again.")
           .error());

@@ -22,8 +22,9 @@ class Conversation final : public sql::Client {
   ~Conversation() override;  // Destroys the session.
 
   // Returns when the client or the server has ended the session. With a ticket, it can resume later.
+  // `give_page` is tried now and then, while that has none.
   void run(sql::Engine& engine, const sql::Login& login, sql::Ticket* ticket = nullptr,
-           const Resumption* resumption = nullptr);
+           std::function<Result<>()> give_page = {}, const Resumption* resumption = nullptr);
 
   Result<> row_description(std::span<const sql::ColumnDescription> columns) override;
   Result<> data_row(ByteView body) override;
@@ -86,6 +87,7 @@ class Conversation final : public sql::Client {
   Result<> welcome(const sql::Ticket* ticket);
   [[nodiscard]] FrameHead head_without_ticket() const;
   Outcome<> resume(const Resumption& resumption);
+  void seek_page();
   void end_for_tie(const Resumption& resumption);
   // True if the session is to resume elsewhere, so that its client hears nothing of `why`.
   bool moves_instead(const Diagnostic& why);
@@ -103,6 +105,8 @@ class Conversation final : public sql::Client {
   };
   std::optional<WriteLimits> write_limits_;
   sql::Ticket* ticket_ = nullptr;
+  std::function<Result<>()> give_page_;
+  Instant seeks_page_at_;
   std::unique_ptr<Resumable> resumable_;  // With a ticket.
   bool is_over_ = false;                  // It must not resume.
   std::atomic<bool> was_killed_ = false;  // By an operator, and so likewise.

@@ -7,6 +7,7 @@ namespace {
 
 // A session that cannot move waits so long for the Sync that completes its last commit's answer.
 constexpr Duration kPatienceForSync = 1s;
+constexpr Duration kPageSeekingGap = 1s;
 
 }  // namespace
 
@@ -46,6 +47,12 @@ Outcome<> Conversation::resume(const Resumption& resumption) {
   return {};
 }
 
+void Conversation::seek_page() {
+  if (now() < seeks_page_at_) return;
+  if (give_page_() && !(welcome(ticket_) && resumable_->begin_receipts())) ended_ = true;
+  seeks_page_at_ = now() + kPageSeekingGap;
+}
+
 // No further statement may run, as it would miss what the session has lost.
 void Conversation::end_for_tie(const Resumption& resumption) {
   const bool was_busy = !resumption.missing.empty() || resumption.requested > resumption.place.answered ||
@@ -68,7 +75,7 @@ void Conversation::end_for_tie(const Resumption& resumption) {
 
 // The replies that are still buffered go too. The receipt has those that the client must not miss.
 bool Conversation::moves_instead(const Diagnostic& why) {
-  if (!resumable_) return false;
+  if (!resumable_ || resumable_->owes_word_of_commit()) return false;
   const bool is_for_node = why.sqlstate == sql::sqlstate::kAdminShutdown ||
                            why.sqlstate == sql::sqlstate::kCannotConnectNow || why.sqlstate == "08006" ||
                            why.sqlstate == "08007";
@@ -81,7 +88,8 @@ bool Conversation::moves_instead(const Diagnostic& why) {
 
 void Conversation::disconnect() {
   if (!link_.may_move()) was_killed_ = true;
-  link_.cut_off();
+  // Only its farewell keeps a session without a page from resuming.
+  link_.cut_off(ticket_ != nullptr && ticket_->page() == 0);
 }
 
 // So the gateway does not take the end of the link for a failure.

@@ -25,11 +25,12 @@ struct Place {
   enum Flag : std::uint16_t {
     kAtRest = 1,
     kSkipsToSync = 2,
-    kInterrupted = 4,    // The request that ends at `answered` has only a part of its answer.
-    kOwesReady = 8,      // That answer ends with ReadyForQuery.
-    kCopiesIn = 16,      // That request is a COPY whose data has not ended.
-    kPartlyDone = 32,    // What is open or interrupted has had an effect that no rollback undoes.
-    kRepeatsSyncs = 64,  // See Conversation::may_await_commit().
+    kInterrupted = 4,      // The request that ends at `answered` has only a part of its answer.
+    kOwesReady = 8,        // That answer ends with ReadyForQuery.
+    kCopiesIn = 16,        // That request is a COPY whose data has not ended.
+    kPartlyDone = 32,      // What is open or interrupted has had an effect that no rollback undoes.
+    kRepeatsSyncs = 64,    // See Conversation::may_await_commit().
+    kLacksReceipts = 128,  // It has no page and commits, so a request without a whole answer is in doubt.
   };
 
   std::uint64_t answered = 0;  // The bytes of requests that are never sent again.
@@ -75,12 +76,13 @@ struct RequestHead {
 };
 
 struct Hello {
-  enum class Purpose : std::uint8_t { kLogin, kLoginToRead, kResume, kCancel, kWatch };
+  enum class Purpose : std::uint8_t { kLogin, kResume, kCancel, kWatch };
 
   Purpose purpose{};
   Bytes startup;  // The client's packet.
   Bytes client_address;
   bool client_has_tls = false;
+  bool is_for_reads = false;
   std::uint32_t cancel_secret = 0;
   std::uint32_t session_id = 0;  // To cancel.
   // The rest is to resume. The session's state follows the Hello, as changes.
@@ -95,7 +97,7 @@ struct Hello {
 
 struct Welcome {
   std::uint32_t session_id = 0;
-  Bytes ticket;  // At a login, unless the session cannot resume.
+  Bytes ticket;  // At a login, unless the session cannot resume; and again if it gets a page later.
 };
 
 // What a node tells each gateway that watches it, at once when it changes and otherwise every kWordInterval.
@@ -129,7 +131,8 @@ inline constexpr auto kFields<pgwire::Hello> =
                Field{5, &pgwire::Hello::cancel_secret},  Field{6, &pgwire::Hello::session_id},
                Field{7, &pgwire::Hello::ticket},         Field{8, &pgwire::Hello::received},
                Field{9, &pgwire::Hello::place},          Field{10, &pgwire::Hello::state_bytes},
-               Field{11, &pgwire::Hello::requested},     Field{12, &pgwire::Hello::suspects_request}};
+               Field{11, &pgwire::Hello::requested},     Field{12, &pgwire::Hello::suspects_request},
+               Field{13, &pgwire::Hello::is_for_reads}};
 template <>
 inline constexpr auto kFields<pgwire::Welcome> =
     std::tuple{Field{1, &pgwire::Welcome::session_id}, Field{2, &pgwire::Welcome::ticket}};

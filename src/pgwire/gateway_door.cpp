@@ -59,7 +59,7 @@ Outcome<Redeemed> redeem(Link& link, sql::Engine& engine, const Hello& hello,
   if (!ticket) {
     TRY(engine.prove_refusal());  // A deposed primary may never have heard of the ticket.
     return std::unexpected(cannot_resume(
-        "it was ended, its role was dropped, or the shard has been rolled back or has accepted a loss"));
+        "it was ended, its role has changed, or the shard has been rolled back or has accepted a loss"));
   }
   if (hello.state_bytes > kMaxStateBytes)
     return std::unexpected(cannot_resume("its prepared statements and settings are too large"));

@@ -80,10 +80,11 @@ void Link::close_after_answers() {
   if (session_ != nullptr && activity_ == Activity::kWorking) session_->cancel();
 }
 
-void Link::cut_off() {
+void Link::cut_off(bool lets_work_say_why) {
   closing_ = Closing::kNow;
   // A thread that is only reading can still tell its client why.
-  if (const Activity activity = activity_; activity == Activity::kAtRest || activity == Activity::kReading) {
+  if (const Activity activity = activity_;
+      activity != Activity::kSending && (activity != Activity::kWorking || lets_work_say_why)) {
     stream_->shutdown_reads();
   } else {
     stream_->shutdown();

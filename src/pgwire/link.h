@@ -52,7 +52,7 @@ class Link {
   void close_when_at_rest();
   // Rolls back what is open, but lets answers that are owed go out.
   void close_after_answers();
-  void cut_off();
+  void cut_off(bool lets_work_say_why = false);
   // Before it is closed for no fault of its own. A session that has a ticket may then resume.
   void let_move() { may_move_ = true; }
   [[nodiscard]] bool may_move() const { return may_move_; }

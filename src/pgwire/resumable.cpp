@@ -40,6 +40,7 @@ void Resumable::start(sql::Session& session, const Resumption* resumption) {
   movable_ = session.movable();
   if (resumption == nullptr) return;
   const Place& place = boundary_ = resumption->place;
+  boundary_.flags &= ~Place::kLacksReceipts;
   in_request_ = has_shown_ = place.has(Place::kInterrupted);
   owes_ready_ = place.has(Place::kOwesReady);
   copies_in_ = place.has(Place::kCopiesIn);
@@ -148,6 +149,8 @@ Result<> Resumable::send(Instant deadline) {
                  .number = ++last_number_,
                  .place = place(),
                  .seen = movable_->seen()};
+  head.place.set(Place::kLacksReceipts, lacks_receipts_);
+  if (!in_request_) owes_word_of_commit_ = false;
   keep(head, changes_, replies.bytes());
   has_shown_ = head.place.has(Place::kInterrupted);
   told_answered_ = head.place.answered;
@@ -171,6 +174,12 @@ Result<> Resumable::flush_until_acknowledged() {
   if (done) return {};
   link_.stream().shutdown();
   return fail(ErrorCode::kStopped, "the link to the gateway is closed");
+}
+
+// With its old ticket, the gateway would not be shown the receipts.
+Result<> Resumable::begin_receipts() {
+  lacks_receipts_ = false;
+  return flush_until_acknowledged();
 }
 
 bool Resumable::make_receipt(std::optional<std::string_view> last_tag) {
@@ -206,6 +215,15 @@ bool Resumable::make_receipt(std::optional<std::string_view> last_tag) {
 
 Result<sql::Relay::Receipt> Resumable::before_commit(std::optional<std::string_view> last_tag,
                                                      bool may_be_secret) {
+  if (ticket_.page() == 0) {
+    if (!std::exchange(lacks_receipts_, true)) {
+      const Result<> known = flush_until_acknowledged();
+      lacks_receipts_ = known.has_value();
+      TRY(known);
+    }
+    owes_word_of_commit_ = true;
+    return Receipt{};
+  }
   // Prepared statements travel as changes, which no receipt has once they are acknowledged.
   const auto has_changes = [&] {
     return !kept_.empty() || load<FrameHead>(receipt_.data()).change_bytes > 0;
@@ -219,7 +237,7 @@ Result<sql::Relay::Receipt> Resumable::before_commit(std::optional<std::string_v
     }
   }
   is_crowded_ = receipt_.size() > sql::Ticket::kReceiptBytes / 2;
-  return Receipt{ticket_.page, receipt_};
+  return Receipt{ticket_.page(), receipt_};
 }
 
 Result<> Resumable::before_lasting_effect(sql::Tie gained) {

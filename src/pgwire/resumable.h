@@ -21,7 +21,8 @@ struct Resumption {
 };
 
 // THE RULE: when a commit is logged, every frame up to one that tells of it is either acknowledged by the
-// gateway, or stored by the commit's own record.
+// gateway, or stored by the commit's own record. A session without a page can keep that only by having the
+// gateway acknowledge, once, that any request may commit unseen.
 class Resumable final : public sql::Relay {
  public:
   // `flush` sends a frame through send(), even an empty one, once the session lets it go.
@@ -39,6 +40,10 @@ class Resumable final : public sql::Relay {
   [[nodiscard]] std::optional<sql::Diagnostic> take_error(bool starts_work);
   [[nodiscard]] sql::Diagnostic error_for_interruption() const;
   [[nodiscard]] sql::Tie tie() const { return tie_ != sql::Tie::kNone ? tie_ : movable_->tie(); }
+  // Whether a commit has no receipt and no frame yet, so that the session must not move.
+  [[nodiscard]] bool owes_word_of_commit() const { return owes_word_of_commit_; }
+  // Between transactions, after the gateway has been sent a ticket with a page.
+  [[nodiscard]] Result<> begin_receipts();
 
   // Sends the link's replies as the next frame.
   [[nodiscard]] Result<> send(Instant deadline);
@@ -82,6 +87,8 @@ class Resumable final : public sql::Relay {
   bool is_partly_done_ = false;
   bool is_known_as_partly_done_ = false;
   bool has_lost_pipeline_ = false;
+  bool lacks_receipts_ = false;  // As the gateway knows.
+  bool owes_word_of_commit_ = false;
   std::uint64_t suspected_until_ = 0;  // An offset in the requests.
   sql::Tie tie_{};
 

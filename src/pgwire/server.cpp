@@ -27,6 +27,7 @@ constexpr Duration kHangUpGap = 500ms;
 constexpr Duration kAnswerGrace = 500ms;
 // An interruption can fall just before the wait that it was meant for, so it is repeated.
 constexpr Duration kInterruptInterval = 10ms;
+constexpr Duration kPatienceForLatePage = 1s;
 constexpr std::size_t kMaxWatchers = kMaxLoggingIn / 2;
 // How often the shard's record is looked at for a gateway. A change of this node's own role is told at once.
 constexpr Duration kWatchInterval = 100ms;
@@ -254,10 +255,12 @@ class ClientServer final : public Server {
     // A drain lets this login finish, and then moves the session.
     link.set_activity(Link::Activity::kWorking);
     sql::Engine& engine = *TRY(use_engine(link));
-    const bool may_write = hello.purpose != kLoginToRead;
+    const bool may_write = !hello.is_for_reads;
     if (may_write && timeline_led_by(engine) == 0) return not_now("this node is not the primary");
-    const sql::Tickets::Holder holder{
+    sql::Tickets::Holder holder{
         .gateway = gateway.name,
+        .is_for_reads = hello.is_for_reads,
+        .shard_secret = options_.decoy_secret,
         .evict =
             [&link, &engine] {
               link.let_move();
@@ -266,7 +269,19 @@ class ClientServer final : public Server {
             },
         .waits = [&link] { return link.closing() != Link::Closing::kNow && !link.stream().hung_up(); },
         .deadline = deadline};
-    const auto conversation = [&] { return Conversation(link, [this] { return closing_reason(); }); };
+    const auto give_page = [&](sql::Ticket& ticket) -> Result<> {
+      if (!may_write || !facts_().may_keep_receipts) return fail(ErrorCode::kUnsupported, "it gets no page");
+      return engine.tickets()->give_page(ticket, holder);
+    };
+    const auto converse_with = [&](sql::Ticket* ticket, const Resumption* resumption) {
+      const auto give_page_later = [&] {
+        holder.deadline = now() + kPatienceForLatePage;
+        return give_page(*ticket);
+      };
+      Conversation(link, [this] { return closing_reason(); })
+          .run(engine, login, ticket, ticket != nullptr ? give_page_later : std::function<Result<>()>(),
+               resumption);
+    };
 
     if (hello.purpose == kResume) {
       const Redeemed redeemed = TRY(redeem(link, engine, hello, holder));
@@ -279,36 +294,24 @@ class ClientServer final : public Server {
           !admitted) {
         return not_now(admitted.error().message);
       }
-      conversation().run(engine, login, redeemed.ticket.get(), &redeemed.resumption);
+      converse_with(redeemed.ticket.get(), &redeemed.resumption);
       return {};
     }
     // The client has the gateway's certificate before it, so only what the handshake proved can bind it.
     TRY(admit(visit, login,
               authenticate(link, engine, login.user, hello.client_has_tls ? gateway.channel_binding : Bytes(),
                            options_.decoy_secret, deadline)));
-    std::unique_ptr<sql::Ticket> ticket;
-    if (may_write && !login.replicates) ticket = TRY(issue_ticket(link, engine, login.user, holder));
-    conversation().run(engine, login, ticket.get());
-    return {};
-  }
-
-  // Null if the session must do without. Its client is then warned.
-  Outcome<std::unique_ptr<sql::Ticket>> issue_ticket(Link& link, sql::Engine& engine, const std::string& user,
-                                                     const sql::Tickets::Holder& holder) const {
-    auto ticket = facts_().may_keep_receipts
-                      ? engine.tickets()->issue(user, holder)
-                      : fail(ErrorCode::kUnsupported, "the shard's upgrade is not complete");
-    if (ticket) return *std::move(ticket);
-    const ErrorCode code = ticket.error().code;
-    if (code != ErrorCode::kUnsupported && code != ErrorCode::kDiskFull && code != ErrorCode::kReadOnly) {
+    auto ticket = login.replicates ? nullptr : engine.tickets()->issue(login.user, holder);
+    Result<> is_ready = ticket ? Result<>() : fail(ticket.error());
+    if (ticket && *ticket) is_ready = give_page(**ticket);
+    // These last, so the session does without a page meanwhile.
+    constexpr std::array kLasting{ErrorCode::kUnsupported, ErrorCode::kDiskFull, ErrorCode::kReadOnly};
+    if (!is_ready && (!ticket || std::ranges::count(kLasting, is_ready.error().code) == 0)) {
       link.replies().clear();
-      return not_now(ticket.error().message);
+      return not_now(is_ready.error().message);
     }
-    link.replies().notice({.severity = "WARNING",
-                           .sqlstate = "01000",
-                           .message = "this session will not outlast a change of primary",
-                           .detail = ticket.error().message});
-    return nullptr;
+    converse_with(ticket->get(), nullptr);
+    return {};
   }
 
   static std::uint64_t timeline_led_by(sql::Engine& engine) {

@@ -26,7 +26,8 @@ struct ServerOptions {
   // Large messages that all connections together may be receiving; more are refused with 53200.
   std::uint64_t large_message_memory_bytes = 256 * kMiB;
   // Any secret that the shard's nodes share and keep. It gives unknown users salts that are the same
-  // on every node and after a restart, as real users' are. Empty: a random one.
+  // on every node and after a restart, as real users' are. It also signs gateways' tickets. Empty: a random
+  // one.
   std::string decoy_secret;
 };
 

@@ -25,7 +25,9 @@ Result<> await_saved_ticket(txn::Database& database, Lsn position, const Tickets
 
 }  // namespace
 
-Ticket::~Ticket() { is_revoked_ ? receipts_.wipe(page) : receipts_.leave(page); }
+Ticket::~Ticket() {
+  if (page_ != 0) is_revoked_ ? receipts_->wipe(page_) : receipts_->leave(page_);
+}
 
 std::uint64_t Tickets::timeline_led() const { return services_.leads() ? timeline_.load() : 0; }
 
@@ -43,6 +45,18 @@ Bytes Tickets::digest(ByteView secret, const Holder& holder) const {
   return sha256(all);
 }
 
+// Page zero, the role, and a signature. The shard's secret has other uses, so it is not the key by itself.
+Bytes Tickets::signed_secret(const StoredRole& role, const Holder& holder) const {
+  Bytes key;
+  Encoder(key).put_sized(holder.shard_secret).put_sized(role.verifier);
+  Bytes facts;
+  Encoder(facts).put(role.oid).put_sized(holder.gateway).put(holder.is_for_reads);
+  if (!holder.is_for_reads) facts += era_;
+  Bytes secret;
+  Encoder(secret).put(PageNumber{0}).put(role.oid).put_raw(hmac_sha256(key, facts));
+  return secret;
+}
+
 // As for a deletion, since whoever frees a full disk may come through a gateway.
 Result<txn::Receipts*> Tickets::receipts_for_writing() const {
   txn::Primary* primary = services_.database.parts().primary.load();
@@ -56,35 +70,51 @@ Result<std::unique_ptr<Ticket>> Tickets::issue(const std::string& user, const Ho
   const auto catalog = TRY(services_.engine.saved_catalog(kPatienceForRoles));
   const StoredRole* role = catalog->find_role(user);
   if (role == nullptr) return fail(ErrorCode::kNotFound, "the role has been dropped");
-  txn::Receipts& receipts = *TRY(receipts_for_writing());
-  Bytes secret = Bytes(sizeof(PageNumber), '\0') + random_hex(kRandomBytesOfTicket);
-  const txn::Receipts::Held held =
-      TRY(receipts.claim(receipt_key(digest(secret, holder)), role->oid, holder.evict));
-  auto ticket = std::make_unique<Ticket>(receipts, held.page);
-  if (const Result<> saved = await_saved_ticket(services_.database, held.position, holder); !saved) {
-    ticket->revoke();
-    return fail(saved.error());
-  }
-  store(secret.data(), held.page);
-  ticket->secret = std::move(secret);
+  auto ticket = std::make_unique<Ticket>();
+  ticket->role_ = role->oid;
+  ticket->secret = signed_secret(*role, holder);
   return ticket;
 }
 
-Result<std::unique_ptr<Ticket>> Tickets::redeem(ByteView secret, const Holder& holder) {
-  if (secret.size() <= sizeof(PageNumber)) return fail(ErrorCode::kNotFound, "the ticket is malformed");
+Result<> Tickets::give_page(Ticket& ticket, const Holder& holder) {
   txn::Receipts& receipts = *TRY(receipts_for_writing());
-  txn::Receipts::Held held = TRY(receipts.take_over(
-      load<PageNumber>(secret.data()), receipt_key(digest(secret, holder)), holder.evict, holder.deadline));
-  auto ticket = std::make_unique<Ticket>(receipts, held.page);
-  TRY(await_saved_ticket(services_.database, held.position, holder));
-  const auto catalog = TRY(services_.engine.saved_catalog(kPatienceForRoles));
-  const StoredRole* role = catalog->find_role(held.role);
-  if (role == nullptr) {
-    ticket->revoke();
-    return fail(ErrorCode::kNotFound, "the session's role has been dropped");
+  Bytes secret = Bytes(sizeof(PageNumber), '\0') + random_hex(kRandomBytesOfTicket);
+  const txn::Receipts::Held held =
+      TRY(receipts.claim(receipt_key(digest(secret, holder)), ticket.role_, holder.evict));
+  if (Result<> saved = await_saved_ticket(services_.database, held.position, holder); !saved) {
+    receipts.wipe(held.page);
+    return saved;
   }
-  ticket->receipt = std::move(held.receipt);
-  ticket->position = held.position;
+  store(secret.data(), held.page);
+  ticket.secret = std::move(secret);
+  ticket.receipts_ = &receipts;
+  ticket.page_ = held.page;
+  return {};
+}
+
+Result<std::unique_ptr<Ticket>> Tickets::redeem(ByteView secret, const Holder& holder) {
+  Decoder in(secret);
+  const auto page = in.get<PageNumber>();
+  auto ticket = std::make_unique<Ticket>();
+  ticket->role_ = in.get<std::uint32_t>();
+  if (!in.ok()) return fail(ErrorCode::kNotFound, "the ticket is malformed");
+  if (page != 0) {
+    txn::Receipts& receipts = *TRY(receipts_for_writing());
+    txn::Receipts::Held held =
+        TRY(receipts.take_over(page, receipt_key(digest(secret, holder)), holder.evict, holder.deadline));
+    ticket->receipts_ = &receipts;
+    ticket->page_ = page;
+    ticket->role_ = held.role;
+    ticket->receipt = std::move(held.receipt);
+    ticket->position = held.position;
+    TRY(await_saved_ticket(services_.database, held.position, holder));
+  }
+  const auto catalog = TRY(services_.engine.saved_catalog(kPatienceForRoles));
+  const StoredRole* role = catalog->find_role(ticket->role_);
+  if (role == nullptr || (page == 0 && !same_secret(secret, signed_secret(*role, holder)))) {
+    ticket->revoke();
+    return fail(ErrorCode::kNotFound, "the session's role has been dropped, or its signature is void");
+  }
   ticket->user = role->name;
   ticket->is_superuser = role->superuser;
   return ticket;

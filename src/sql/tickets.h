@@ -16,29 +16,35 @@ class Receipts;
 namespace tideline::sql {
 
 struct Services;
+struct StoredRole;
 
-// Holds the session's receipt page. Destroy it only when the session can commit no more.
+// Holds the session's receipt page, if it has one. Destroy it only when the session can commit no more.
 class Ticket {
  public:
   static constexpr std::size_t kReceiptBytes = 8000;
 
-  Ticket(txn::Receipts& receipts, std::uint32_t its_page) : page(its_page), receipts_(receipts) {}
+  Ticket() = default;
   Ticket(const Ticket&) = delete;
   Ticket& operator=(const Ticket&) = delete;
   ~Ticket();
 
-  // The session is over for good.
+  // The session is over for good. Only a page can remember that.
   void revoke() { is_revoked_ = true; }
+  // Zero for none. For any thread.
+  [[nodiscard]] std::uint32_t page() const { return page_; }
 
-  const std::uint32_t page;
-  Bytes secret;   // Of one that was issued.
+  Bytes secret;   // Unless the gateway has it already.
   Bytes receipt;  // Of one that was redeemed: what its last commit stored.
   Lsn position;   // Likewise: that commit is before it.
   std::string user;
   bool is_superuser = false;
 
  private:
-  txn::Receipts& receipts_;
+  friend class Tickets;
+
+  txn::Receipts* receipts_ = nullptr;
+  std::atomic<std::uint32_t> page_ = 0;
+  std::uint32_t role_ = 0;
   bool is_revoked_ = false;
 };
 
@@ -47,6 +53,8 @@ class Tickets {
  public:
   struct Holder {
     std::string gateway;          // The name in its certificate.
+    bool is_for_reads = false;    // Any node takes its ticket, which never has a page.
+    ByteView shard_secret;        // Signs the tickets that have no page.
     std::function<void()> evict;  // From any thread: ends the session, without waiting.
     std::function<bool()> waits;  // False once it has given up.
     Instant deadline;
@@ -61,14 +69,17 @@ class Tickets {
   [[nodiscard]] std::uint64_t timeline_led() const;
   [[nodiscard]] Lsn log_end() const;
 
-  // Only for a primary. Both return once what they wrote is saved.
+  // It has no page, so it writes nothing. It is good until the role's password changes.
   [[nodiscard]] Result<std::unique_ptr<Ticket>> issue(const std::string& user, const Holder& holder);
+  // Gives it another secret too. This and the next return once what they wrote is saved.
+  [[nodiscard]] Result<> give_page(Ticket& ticket, const Holder& holder);
   // kNotFound if it is void or unknown, or its role is gone.
   [[nodiscard]] Result<std::unique_ptr<Ticket>> redeem(ByteView secret, const Holder& holder);
 
  private:
   [[nodiscard]] Result<txn::Receipts*> receipts_for_writing() const;
   [[nodiscard]] Bytes digest(ByteView secret, const Holder& holder) const;
+  [[nodiscard]] Bytes signed_secret(const StoredRole& role, const Holder& holder) const;
 
   Services& services_;
   std::atomic<std::uint64_t> timeline_ = 0;

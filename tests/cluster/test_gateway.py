@@ -9,6 +9,7 @@ import struct
 import subprocess
 import threading
 import urllib.error
+from concurrent.futures import ThreadPoolExecutor
 
 import harness
 import psycopg
@@ -290,23 +291,57 @@ def test_the_read_port_spreads_sessions_and_shows_their_writes(new_shard):
         for reader in readers:
             reader.close()
 
-    def read(turn):
-        try:
-            return readers[turn].execute("TABLE t").fetchall()
-        except psycopg.OperationalError:  # Its standby has stalled for seconds.
-            for reader in readers:
-                reader.close()
-            readers[:] = eventually("each standby has a reader", spread)
-
     readers = eventually("each standby has a reader", spread)
     with session(conninfo) as writer:
         for number in range(1, 500):
             writer.execute("UPDATE t SET a = %s", [number])
-            assert eventually("a reader answers", lambda turn=number % 2: read(turn)) == [(number,)]
-    shard.kill(*shard.standbys())
+            assert one(readers[number % 2], "TABLE t") == number
+        shard.kill(shard.standbys()[0])
+        writer.execute("UPDATE t SET a = 500")
     for reader in readers:
-        with reader, pytest.raises(psycopg.OperationalError, match="read port"):
-            eventually("it is closed", lambda reader=reader: not reader.execute("SELECT 1"))
+        with reader:
+            assert (one(reader, "TABLE t"), one(reader, "SELECT pg_is_in_recovery()")) == (500, True)
+
+
+def test_a_reader_moves_with_its_state_unless_it_is_killed_or_its_password_changes(new_shard):
+    shard, conninfo = up(new_shard, settings=[STEADY])
+    eventually("the gateway hears all", lambda: gateway_metrics(shard)["nodes_heard"] == 3)
+    sql(conninfo, "CREATE USER clerk PASSWORD 'dummy'")
+    shard.await_replay()
+    for_reads = make_conninfo(shard.status()["gateway_read_conninfo"], user="clerk", password="dummy")
+
+    def place_of(name):
+        found = f"SELECT pid, state FROM pg_stat_activity WHERE application_name = '{name}'"
+        return next(((node, *row) for node in shard.standbys() for row in shard.sql(found, node=node)), None)
+
+    def restart_node_of(name):
+        node = place_of(name)[0]
+        shard.kill(node)
+        shard.run("cluster", "start", node)
+        shard.run("status", "--wait", "90s")
+
+    def kill_sleeper():
+        eventually("it sleeps", lambda: place_of("sleeper")[2] == "active")
+        node, pid, _ = place_of("sleeper")
+        shard.sql(f"SELECT pg_terminate_backend({pid})", node=node)
+
+    with session(for_reads, application_name="sleeper") as sleeper, ThreadPoolExecutor() as pool:
+        killing = pool.submit(kill_sleeper)
+        with pytest.raises(psycopg.OperationalError, match="due to administrator command"):
+            sleeper.execute("SELECT pg_sleep(600)")
+        killing.result()
+    with session(for_reads, application_name="reader") as reader:
+        reader.execute("SET app.till = '7'; PREPARE who AS SELECT current_user || current_setting('app.till')")
+        reader.execute("BEGIN; SELECT 1")
+        restart_node_of("reader")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            reader.execute("COMMIT")
+        assert one(reader, "EXECUTE who") == "clerk7"
+        sql(conninfo, "ALTER USER clerk PASSWORD 'other'")
+        shard.await_replay()
+        restart_node_of("reader")
+        with pytest.raises(psycopg.OperationalError, match="its role has changed"):
+            reader.execute("SELECT 1")
 
 
 def test_readers_leave_room_for_sessions_that_resume(new_shard):
@@ -421,7 +456,7 @@ def test_tls_binds_the_login_and_the_certificate_opens_nothing_else(machines, sp
                 return False
 
     operator, node = machines.kit / "secrets", machines.port("n1")
-    watch = (struct.pack(">II", 8, 1234 << 16 | 7700), struct.pack("<I", 2) + b"\x08\x04")
+    watch = (struct.pack(">II", 8, 1234 << 16 | 7700), struct.pack("<I", 2) + b"\x08\x03")
     assert [is_answered(node, each, *watch) for each in (home / "secrets", operator, None)] == [
         True,
         False,
@@ -487,16 +522,46 @@ def test_a_primary_of_the_last_release_is_only_relayed_to(new_shard):
         switch_over(shard)
         with pytest.raises(psycopg.OperationalError):
             relayed.execute("SELECT 1")
-    with session(conninfo) as without_ticket:  # One member would not know its page.
-        without_ticket.execute("INSERT INTO t VALUES (1)")
+    with KeylessPayers(conninfo) as payers:  # One member would not know their pages.
         shard.run("switchover", "--to", next(name for name in shard.standbys() if name != old))
-        with pytest.raises(psycopg.OperationalError, match="is handing over"):
-            without_ticket.execute("SELECT 1")
-    upgrade(old)
-    eventually("the upgrade is complete", lambda: shard.status()["feature_level"] == "0.7")
-    with session(conninfo) as whole:
+        payers.await_more()
+        upgrade(old)
+        eventually("the upgrade is complete", lambda: shard.status()["feature_level"] == "0.7")
         switch_over(shard)
-        assert one(whole, "TABLE t") == 1
+        payers.await_more()
+        crash(shard)
+        payers.await_more()
+    payers.check()
+
+
+def test_a_session_without_receipts_is_in_doubt_only_if_it_may_have_committed(new_shard):
+    with running_release("0.6.0"):
+        shard = new_shard().up(standbys=3, settings=[STEADY])
+    for name in (upgraded := shard.standbys()):
+        shard.run("cluster", "stop", name)
+        shard.run("cluster", "start", name)
+        shard.run("status", "--wait", "90s")
+    shard.run("switchover", "--to", upgraded[0])
+    shard.run("status", "--wait", "90s")
+    shard.run("cluster", "start", "gateway")
+    conninfo = shard.status()["gateway_conninfo"]
+    sql(conninfo, "CREATE TABLE t (a int)")
+    waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+    with contextlib.ExitStack() as stack:
+        idle, writer, reader, obstacle = (stack.enter_context(session(conninfo)) for _ in range(4))
+        pool = stack.enter_context(ThreadPoolExecutor())
+        for each in (idle, writer):
+            each.execute("INSERT INTO t VALUES (1)")
+        obstacle.execute("BEGIN; LOCK t")
+        writing = pool.submit(writer.execute, "INSERT INTO t VALUES (2)")
+        reading = pool.submit(one, reader, "SELECT sum(a) FROM t")
+        eventually("both wait", lambda: sql(conninfo, waiting) == [(2,)])
+        shard.run("pause")
+        shard.kill(upgraded[0])
+        shard.run("failover", "--to", upgraded[1], "--yes")
+        assert "its commits had no receipts" in str(writing.exception())
+        assert reading.result() == one(idle, "SELECT sum(a) FROM t") == 2
+        obstacle.execute("ROLLBACK")
 
 
 def test_the_read_port_misses_no_write_that_was_relayed(new_shard):
