@@ -8,6 +8,7 @@ from postgres import postgres_program
 from psycopg.conninfo import conninfo_to_dict
 
 JDBC_DRIVER = Path("/usr/share/java/postgresql.jar")
+HIKARI = Path("/usr/share/java/HikariCP.jar")
 GO_PACKAGES = Path("/usr/share/gocode")
 NODE_PACKAGES = Path(os.environ.get("NODE_PATH", ROOT / ".tools/node/node_modules"))
 KNEX_PACKAGES = ROOT / ".tools/knex/node_modules"
@@ -47,7 +48,9 @@ class Programs:
 
     def command(self, source):
         if source.suffix == ".java":
-            return [require_tool("java"), "-cp", installed(JDBC_DRIVER), source]
+            pool = [HIKARI, HIKARI.with_name("slf4j-api.jar")] if "hikari" in source.read_text() else []
+            jars = ":".join(str(installed(jar)) for jar in [JDBC_DRIVER, *pool])
+            return [require_tool("java"), "-cp", jars, source]
         if source.suffix == ".js":
             installed(NODE_PACKAGES / "pg")
             return [require_tool("node"), source]
@@ -68,8 +71,8 @@ class Programs:
         )
         return [program]
 
-    def start(self, source, conninfo):
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
+    def start(self, source, conninfo, stdout=subprocess.PIPE):
+        pipes = {"stdin": subprocess.PIPE, "stdout": stdout, "text": True, "bufsize": 1}
         return subprocess.Popen(self.command(source), env=client_environment(conninfo), **pipes)
 
     def output(self, source, conninfo):

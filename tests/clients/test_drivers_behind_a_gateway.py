@@ -1,8 +1,9 @@
 from pathlib import Path
 
 import pytest
-from gateways import gateway_metrics
-from harness import PATIENCE_S, ROOT, STEADY
+from gateways import crash, freeze, gateway_metrics, switch_over
+from harness import PATIENCE_S, ROOT, STEADY, eventually, sql
+from paying import LEDGER
 from test_drivers import ITEMS
 
 
@@ -47,3 +48,36 @@ def test_a_driver_keeps_its_connection_through_changes_of_primary(source, progra
     metrics = gateway_metrics(shard)
     assert (metrics["logins_total"], metrics["unmoved_total"]) == (logins, 0) and metrics["moves_total"] >= 2
     assert shard.sql("SELECT balance FROM accounts ORDER BY id") == [(-12,), (12,)]
+
+
+# tests/cluster/test_gateway.py does the same with psycopg and pgbench.
+@pytest.mark.parametrize("source", ["Keyless.java", "keyless.go", "keyless.js"])
+def test_a_pool_pays_exactly_once_without_keys_in_every_fault(source, programs, new_shard, folder):
+    shard = new_shard().up("--gateway")
+    conninfo = shard.status()["gateway_conninfo"]
+    sql(conninfo, LEDGER)
+
+    def await_payments():
+        ((before,),) = sql(conninfo, "SELECT coalesce(max(serial), 0) FROM paid")
+        since = f"SELECT count(DISTINCT payer) FROM paid WHERE serial > {before}"
+        eventually("all pay", lambda: payers.poll() is not None or sql(conninfo, since) == [(4,)])
+
+    with (
+        (told := folder / "told").open("w") as output,
+        programs.start(Path(__file__).parent / source, conninfo, output) as payers,
+    ):
+        try:
+            for fault in (crash, switch_over, freeze):
+                await_payments()
+                thaw = fault(shard)
+            await_payments()
+            thaw()
+            payers.stdin.close()
+            assert payers.wait(PATIENCE_S) == 0
+        finally:
+            payers.kill()
+
+    successes = [tuple(map(int, line.split())) for line in told.read_text().splitlines()]
+    assert sorted(sql(conninfo, "TABLE paid")) == sorted(successes)
+    metrics = gateway_metrics(shard)
+    assert metrics["unmoved_total"] == 0 and metrics["moves_total"] >= 3 * 4

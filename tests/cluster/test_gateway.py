@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import signal
 import socket
 import ssl
 import struct
@@ -14,7 +13,16 @@ from concurrent.futures import ThreadPoolExecutor
 import harness
 import psycopg
 import pytest
-from gateways import KeylessPayers, await_port, gateway_metrics, gateway_page, own_gateway
+from gateways import (
+    KeylessPayers,
+    await_port,
+    crash,
+    freeze,
+    gateway_metrics,
+    gateway_page,
+    own_gateway,
+    switch_over,
+)
 from harness import STEADY, eventually, running_release, sql, tideline
 from messages import Wire, query
 from paying import LEDGER
@@ -35,26 +43,6 @@ def session(conninfo, **options):
 
 def one(connection, statement):
     return connection.execute(statement).fetchone()[0]
-
-
-def crash(shard):
-    old = shard.primary()
-    shard.kill(old)
-    shard.primary(other_than=old)
-    shard.run("cluster", "start", old)
-    shard.run("status", "--wait", "90s")
-
-
-def freeze(shard):
-    old = shard.primary()
-    shard.signal(old, signal.SIGSTOP)
-    shard.primary(other_than=old)
-    return lambda: shard.signal(old, signal.SIGCONT)
-
-
-def switch_over(shard):
-    shard.run("switchover")
-    shard.run("status", "--wait", "90s")
 
 
 @pytest.mark.parametrize("fault", [crash, freeze, switch_over])
@@ -331,7 +319,9 @@ def test_a_reader_moves_with_its_state_unless_it_is_killed_or_its_password_chang
             sleeper.execute("SELECT pg_sleep(600)")
         killing.result()
     with session(for_reads, application_name="reader") as reader:
-        reader.execute("SET app.till = '7'; PREPARE who AS SELECT current_user || current_setting('app.till')")
+        reader.execute(
+            "SET app.till = '7'; PREPARE who AS SELECT current_user || current_setting('app.till')"
+        )
         reader.execute("BEGIN; SELECT 1")
         restart_node_of("reader")
         with pytest.raises(psycopg.errors.SerializationFailure):

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import signal
 import socket
 import socketserver
 import struct
@@ -64,6 +65,26 @@ class KeylessPayers:
         assert not self.failures
         told = [(payer, *each) for payer, paid in enumerate(self.paid) for each in paid.items()]
         assert sorted(sql(self.conninfo, "TABLE paid")) == sorted(told)
+
+
+def crash(shard):
+    old = shard.primary()
+    shard.kill(old)
+    shard.primary(other_than=old)
+    shard.run("cluster", "start", old)
+    shard.run("status", "--wait", "90s")
+
+
+def freeze(shard):
+    old = shard.primary()
+    shard.signal(old, signal.SIGSTOP)
+    shard.primary(other_than=old)
+    return lambda: shard.signal(old, signal.SIGCONT)
+
+
+def switch_over(shard):
+    shard.run("switchover")
+    shard.run("status", "--wait", "90s")
 
 
 def gateway_page(port, path, token=""):

@@ -382,7 +382,9 @@ class Load:
 
     def _migrate(self, migrator: Migrator) -> None:
         nodes = itertools.cycle(self.nodes)
-        for connection in self._connections(lambda: self.nodes[next(nodes)], target_session_attrs="read-write"):
+        for connection in self._connections(
+            lambda: self.nodes[next(nodes)], target_session_attrs="read-write"
+        ):
             while not connection.closed and self._goes_on(migrator.rng.uniform(0, 2)):
                 if not self.resting.is_set():
                     migrator.migrate(connection, self.patience)

@@ -35,7 +35,9 @@ class Verdict:
 
 def judge(events: Events) -> Verdict:
     unmet = [("expectation", event["what"]) for event in events["unmet"]]
-    return Verdict([*check_commits(events), *check_operations(events), *check_keyless(events), *unmet], count(events))
+    return Verdict(
+        [*check_commits(events), *check_operations(events), *check_keyless(events), *unmet], count(events)
+    )
 
 
 def count(events: Events) -> Counter[str]:
