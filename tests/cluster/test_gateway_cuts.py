@@ -2,9 +2,11 @@
 
 import psycopg
 import pytest
-from gateways import Cutter, own_gateway
+from gateways import Cutter, await_port, own_gateway
 from harness import sql
-from psycopg.conninfo import conninfo_to_dict
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
+
+from bench.tools import free_ports
 
 SCHEMA = """
 CREATE TABLE t (a int, b text);
@@ -62,7 +64,7 @@ def with_a_notification(connection):
 
 
 @pytest.fixture
-def cut_through(lone_node, spawn, folder):
+def cut_through(lone_node, spawn, folder, request):
     """Gives a function that yields each outcome of a conversation with the rows that it left."""
     direct = lone_node.conninfo()
     sql(direct, SCHEMA)
@@ -70,7 +72,11 @@ def cut_through(lone_node, spawn, folder):
         Cutter(conninfo_to_dict(direct)["port"]) as cutter,
         psycopg.connect(direct, autocommit=True) as witness,
     ):
-        _, conninfo = own_gateway(spawn, folder, direct, cutter.port)
+        read_port = free_ports(1)
+        _, conninfo = own_gateway(spawn, folder, direct, cutter.port, [f"read_listen=127.0.0.1:{read_port}"])
+        if getattr(request, "param", "") == "read port":
+            await_port(read_port)
+            conninfo = make_conninfo(conninfo, port=read_port)
 
         def run(conversation, frames, before):
             witness.execute("DELETE FROM t")
@@ -168,3 +174,16 @@ def test_a_session_that_cannot_move_first_learns_its_outcome(cut_through):
     for conversation in (by_simple_query, lambda connection: connection.execute(ADD, [1])):
         _, *cut = cut_through(conversation, before="SELECT pg_advisory_lock(pg_backend_pid())")
         assert cut and all(each == ("done, then closed", [1]) for each in cut), cut
+
+
+# Without a standby that port leads to the primary, and its sessions never get a page.
+@pytest.mark.parametrize("cut_through", ["read port"], indirect=True)
+def test_without_receipts_no_commit_is_repeated_or_denied(cut_through):
+    for before in ("SELECT 1", "INSERT INTO t VALUES (0); DELETE FROM t"):
+        for conversation in (by_simple_query, by_prepared_statement, by_steps):
+            whole, *cut = cut_through(conversation, before)
+            doubts = [each for each in cut if "had no receipts" in each[0] and each[1] in ([], whole[1])]
+            assert whole[0] == "done" and doubts
+            assert all(each in (whole, ("40001", []), *doubts) for each in cut), cut
+    answers = cut_through(lambda connection: connection.execute("SELECT %s", [1], prepare=True))
+    assert all(each == ("done", []) for each in answers)

@@ -57,6 +57,28 @@ TEST(Gateway, BrokenLinksLeaveNoDoubt) {
   });
 }
 
+TEST(Gateway, AReaderOutlastsEveryNodeAndMissesNoWrite) {
+  play_script({}, [](Script& script) {
+    const auto gateway = start_gateway(script.shard, true);
+    Client writer = connect_through(*gateway, script.shard);
+    must("creating the table", writer.query("CREATE TABLE paid (id int)", kRecoveryTime));
+    Client reader = connect_through(*gateway, script.shard, true);
+    must("preparing", reader.query("PREPARE counted AS SELECT count(*) FROM paid", kRecoveryTime));
+    for (std::size_t paid = 1; paid <= 9; ++paid) {
+      must("paying", writer.query("INSERT INTO paid VALUES (1)", kRecoveryTime));
+      must("sending",
+           reader.send_query("DO 'BEGIN PERFORM pg_sleep(0.01); END'; EXECUTE counted", kRecoveryTime));
+      pass(dice().between(0ms, 20ms));
+      script.node(fmt::format("n{}", paid % 3 + 1)).kill(1s);
+      const std::string seen = must("reading", reader.read_answer(kRecoveryTime)).at(0).at(0);
+      if (seen != std::to_string(paid)) broken("stale read", "it saw {} of {} payments", seen, paid);
+      pass(1s);
+      script.await_health();
+    }
+    if (gateway->stats().unmoved != 0) broken("stuck", "a session did not move");
+  });
+}
+
 TEST(Gateway, AReceiptIsNotShownBeforeItIsSaved) {
   play_script({}, [](Script& script) {
     const auto gateway = start_gateway(script.shard);

@@ -8,17 +8,18 @@ constexpr Duration kGatewayPatience = 5min;
 
 }  // namespace
 
-std::unique_ptr<gateway::Gateway> start_gateway(Shard& shard) {
+std::unique_ptr<gateway::Gateway> start_gateway(Shard& shard, bool with_read_port) {
   Machine& own = *world().scheduler.process().machine;
   world().network.route_to(own);
   gateway::Options options{.listen = {own.host, 6432}, .patience = kGatewayPatience};
+  if (with_read_port) options.read_listen = {own.host, 6433};
   for (const Host* member : shard.members()) options.nodes.push_back(member->config.client_address);
   return must("starting a gateway", gateway::Gateway::start(std::move(options)));
 }
 
-Client connect_through(const gateway::Gateway& gateway, const Shard& shard) {
+Client connect_through(const gateway::Gateway& gateway, const Shard& shard, bool for_reads) {
   Config config = shard.hosts.front().config;
-  config.client_address = gateway.address();
+  config.client_address = for_reads ? gateway.read_address().value_or(Address()) : gateway.address();
   return must("connecting to the gateway", Client::connect(config, kRecoveryTime));
 }
 

@@ -9,8 +9,9 @@
 namespace tideline::simulation {
 
 // It runs on the caller's machine, and waits for a primary for as long as any fault lasts.
-[[nodiscard]] std::unique_ptr<gateway::Gateway> start_gateway(Shard& shard);
-[[nodiscard]] Client connect_through(const gateway::Gateway& gateway, const Shard& shard);
+[[nodiscard]] std::unique_ptr<gateway::Gateway> start_gateway(Shard& shard, bool with_read_port = false);
+[[nodiscard]] Client connect_through(const gateway::Gateway& gateway, const Shard& shard,
+                                     bool for_reads = false);
 
 // The run ends if one loses its connection, or is left in doubt.
 class KeylessPayers {

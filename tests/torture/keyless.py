@@ -1,6 +1,7 @@
 """Payers who have no idempotency keys and never time out, behind a gateway, and the judge of their record."""
 
 import itertools
+import logging
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -10,6 +11,8 @@ from tests.support.paying import STYLES, Connection
 
 from .check_commits import Violation
 from .record import Event, Events, Recorder
+
+logging.getLogger("psycopg").setLevel(logging.ERROR)  # It warns of each pipeline that fails.
 
 PAYERS = 2 * len(STYLES)
 GIVING_UP = {"rollback", "--accept-data-loss"}
