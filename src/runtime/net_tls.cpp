@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <list>
 #include <mutex>
 
@@ -62,9 +63,10 @@ class OpenSslContext final : public TlsContext {
     return certificate != nullptr && X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0;
   }
 
-  // A pass is TLS 1.3's pre-shared key, and then its identity, which is the gateway's name.
-  [[nodiscard]] Bytes pass_for(std::string_view gateway) const {
-    return hmac_sha256(secret_of_passes_, gateway).append(gateway);
+  // A pass is TLS 1.3's pre-shared key, and then its identity: a byte for the group of the key exchange, and
+  // the gateway's name.
+  [[nodiscard]] Bytes pass_for(ByteView identity) const {
+    return hmac_sha256(secret_of_passes_, identity).append(identity);
   }
 
   const std::uint64_t records_per_key;
@@ -147,6 +149,21 @@ Bytes binding_of(X509* certificate) {
   return digest;
 }
 
+// OpenSSL 3.0 takes twenty times as long for P-384, which some machines prefer. A pass has travelled under
+// the preferred group, and goes into the new keys, so a quick one that both machines allow is enough.
+constexpr std::array kQuickGroups{NID_X25519, NID_X9_62_prime256v1};
+
+// Its index, or their count if there is none.
+char quick_group_of(SSL* server) {
+  const auto is_shared = [server](int group) {
+    for (long index = SSL_get_shared_group(server, -1); index-- > 0;) {
+      if (SSL_get_shared_group(server, index) == group) return true;
+    }
+    return false;
+  };
+  return static_cast<char>(std::ranges::find_if(kQuickGroups, is_shared) - kQuickGroups.begin());
+}
+
 // Null on failure.
 SSL_SESSION* session_with_pass(SSL* ssl, ByteView pass) {
   constexpr std::array<unsigned char, 2> kAes256GcmSha384{0x13, 0x02};
@@ -213,7 +230,8 @@ class OpenSslChannel final : public net::TlsChannel {
     X509* certificate = SSL_get0_peer_certificate(ssl_.get());
     const std::string name = gateway_name_in(certificate);
     if (name.empty()) return fail(ErrorCode::kDenied, "the certificate is not a gateway's");
-    return GatewayIdentity{name, binding_of(certificate), context_.pass_for(name)};
+    return GatewayIdentity{name, binding_of(certificate),
+                           context_.pass_for(quick_group_of(ssl_.get()) + name)};
   }
 
   // A client may offer many names, and only the first is tried. So it is the one that was proved.
@@ -230,12 +248,17 @@ class OpenSslChannel final : public net::TlsChannel {
         });
     TRY(accept(deadline));
     TRY(require_pass());
-    return GatewayIdentity{.name = pass_.substr(kSha256Bytes)};
+    return GatewayIdentity{.name = pass_.substr(kSha256Bytes + 1)};
   }
 
   Result<> show_pass(ByteView pass, Instant deadline) {
     expect_pass();
     pass_ = pass;
+    const std::size_t quick = pass.size() > kSha256Bytes ? load<std::uint8_t>(&pass[kSha256Bytes]) : SIZE_MAX;
+    if (quick < kQuickGroups.size()) {
+      int group = kQuickGroups[quick];
+      SSL_set1_groups(ssl_.get(), &group, 1);
+    }
     SSL_set_psk_use_session_callback(
         ssl_.get(), [](SSL* ssl, const EVP_MD* /*hash*/, const unsigned char** name, std::size_t* size,
                        SSL_SESSION** made) {
