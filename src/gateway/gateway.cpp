@@ -165,9 +165,10 @@ class RunningGateway final : public Gateway {
   }
 
   void leave(Visits::iterator visit) {
+    Visits gone;  // Its socket is closed after the lock is let go.
     const MutexLock lock(mutex_);
     if (visit->passage) --sessions_;
-    visits_.erase(visit);
+    gone.splice(gone.end(), visits_, visit);
   }
 
   sql::Outcome<> admit(Visit& visit, std::shared_ptr<Passage> passage) {

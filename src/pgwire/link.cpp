@@ -67,10 +67,14 @@ bool Link::stays_hung_up() {
   return stream_->hung_up() && std::exchange(was_hung_up_, true);
 }
 
-void Link::close_when_at_rest() {
+bool Link::close_at_next_request() {
   Closing open = Closing::kNo;
   closing_.compare_exchange_strong(open, Closing::kWhenAtRest);
-  if (activity_ == Activity::kAtRest) stream_->shutdown_reads();
+  return activity_ == Activity::kAtRest;
+}
+
+void Link::close_when_at_rest() {
+  if (close_at_next_request()) stream_->shutdown_reads();
 }
 
 void Link::close_after_answers() {

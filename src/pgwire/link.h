@@ -50,6 +50,8 @@ class Link {
   // For any thread.
   void cancel_if_matches(std::uint32_t session_id, std::uint32_t secret);
   void close_when_at_rest();
+  // The same, but it is not woken. True if it is at rest, and so starts no further request.
+  [[nodiscard]] bool close_at_next_request();
   // Rolls back what is open, but lets answers that are owed go out.
   void close_after_answers();
   void cut_off(bool lets_work_say_why = false);

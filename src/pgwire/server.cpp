@@ -27,6 +27,9 @@ constexpr Duration kHangUpGap = 500ms;
 constexpr Duration kAnswerGrace = 500ms;
 // An interruption can fall just before the wait that it was meant for, so it is repeated.
 constexpr Duration kInterruptInterval = 10ms;
+// After a failover thousands connect at once, and each needs a stack. On a busy machine one thread gets
+// through only about a thousand a second.
+constexpr std::size_t kAcceptors = 4;
 constexpr Duration kPatienceForLatePage = 1s;
 constexpr std::size_t kMaxWatchers = kMaxLoggingIn / 2;
 // How often the shard's record is looked at for a gateway. A change of this node's own role is told at once.
@@ -46,19 +49,22 @@ class ClientServer final : public Server {
                      "only {} clients can connect; raise the limit on open files to {}", most_sessions_,
                      2 * (options_.max_connections + kMaxLoggingIn));
     }
-    acceptor_ = start_task("client-accept", [this](const std::stop_token&) { accept_all(); });
+    while (acceptors_.size() < kAcceptors)
+      acceptors_.push_back(start_task("client-accept", [this](const std::stop_token&) { accept_all(); }));
     watchman_ =
         start_task("client-watch", [this](const std::stop_token& stop) { end_deserted_sessions(stop); });
   }
 
   ~ClientServer() override {
     listener_->shutdown();
-    acceptor_.join();
+    acceptors_.clear();
     detach("the node is shutting down");
     std::unique_lock lock(mutex_);
     for (Visit& visit : visits_) visit.link.cut_off();
     hold_changed_.notify_all();
     no_users_.wait(lock, [&] { return visits_.empty(); });
+    lock.unlock();
+    while (leaving_ > 0) sleep_for(1ms);
   }
 
   void attach(sql::Engine& engine) override {
@@ -82,8 +88,15 @@ class ClientServer final : public Server {
 
   bool await_rest(std::string reason, Instant deadline) override {
     std::unique_lock lock = close_doors(std::move(reason));
-    for (Link* link : engine_users_) link->close_when_at_rest();
-    return wait_for_no_users(lock, deadline);
+    for (Visit* user : engine_users_) {
+      // Ending thousands takes longer than an election. These start nothing more, and move when they must.
+      if (user->has_page && user->link.close_at_next_request()) {
+        stop_awaiting(*user);
+      } else {
+        user->link.close_when_at_rest();
+      }
+    }
+    return wait_for_rest(lock, deadline);
   }
 
   bool drain(std::string reason, Instant deadline) override {
@@ -92,8 +105,10 @@ class ClientServer final : public Server {
     std::unique_lock lock(mutex_);
     // By rounds and not by the clock, so that a stall of this thread leaves no session untold.
     for (auto rounds = kAnswerGrace / kInterruptInterval; rounds > 0; --rounds) {
-      for (Link* link : engine_users_) link->close_after_answers();
-      if (wait_for_no_users(lock, now() + kInterruptInterval)) return true;
+      for (Visit* user : engine_users_) {
+        if (user->is_awaited) user->link.close_after_answers();
+      }
+      if (wait_for_rest(lock, now() + kInterruptInterval)) return true;
     }
     return false;
   }
@@ -102,12 +117,12 @@ class ClientServer final : public Server {
     const std::scoped_lock transition(transition_mutex_);
     std::unique_lock lock = close_doors(std::move(reason));
     while (!engine_users_.empty()) {
-      for (Link* link : engine_users_) link->cut_off();
+      for (Visit* user : engine_users_) user->link.cut_off();
       sql::Engine* engine = engine_;
       lock.unlock();
       engine->kill_all_sessions();
       lock.lock();
-      wait_for_no_users(lock, now() + kInterruptInterval);
+      no_users_.wait_for(lock, kInterruptInterval, [&] { return engine_users_.empty(); });
     }
     engine_ = nullptr;
   }
@@ -130,6 +145,8 @@ class ClientServer final : public Server {
     bool has_session = false;
     bool is_superuser = false;
     bool watches = false;
+    bool is_awaited = false;  // By a drain.
+    std::atomic<bool> has_page = false;
   };
   using Visits = std::list<Visit>;
 
@@ -137,20 +154,26 @@ class ClientServer final : public Server {
     std::unique_lock lock(mutex_);
     open_ = false;
     reason_ = std::move(reason);
-    for (Link* link : engine_users_) link->let_move();
+    for (Visit* user : engine_users_) user->link.let_move();
     hold_changed_.notify_all();
     return lock;
   }
 
-  bool wait_for_no_users(std::unique_lock<Mutex>& lock, Instant deadline) {
-    return no_users_.wait_until(lock, deadline, [&] { return engine_users_.empty(); });
+  bool wait_for_rest(std::unique_lock<Mutex>& lock, Instant deadline) {
+    return no_users_.wait_until(lock, deadline, [&] { return awaited_ == 0; });
+  }
+
+  void stop_awaiting(Visit& visit) {  // Needs mutex_.
+    if (std::exchange(visit.is_awaited, false) && --awaited_ == 0) no_users_.notify_all();
   }
 
   void accept_all() {
     while (auto stream = listener_->accept()) {
+      Visits arrived;
+      const auto visit = arrived.emplace(arrived.end(), *std::move(stream), budget_);
       std::unique_lock lock(mutex_);
       const bool has_room = visits_.size() < most_links_ || displace_stranger();
-      const auto visit = visits_.emplace(visits_.end(), *std::move(stream), budget_);
+      visits_.splice(visits_.end(), arrived);
       lock.unlock();
       const Result<> started = has_room ? start_light_task([this, visit] { serve(visit); }) : Result<>();
       if (has_room && started) continue;
@@ -184,7 +207,8 @@ class ClientServer final : public Server {
       const std::scoped_lock transition(transition_mutex_);  // Keeps the engine.
       std::vector<std::uint32_t> deserted;
       std::unique_lock lock(mutex_);
-      for (Link* link : engine_users_) {
+      for (Visit* user : engine_users_) {
+        Link* link = &user->link;
         const bool vanished = looks_for_silence && link->stream().silence() >= options_.silence_limit;
         if (!vanished && !link->stays_hung_up()) continue;
         link->let_move();
@@ -208,13 +232,19 @@ class ClientServer final : public Server {
   }
 
   void leave(Visits::iterator visit) {
-    const std::scoped_lock lock(mutex_);
+    Visits gone;  // Thousands leave at once, so the socket is closed after the lock is let go.
+    ++leaving_;
+    std::unique_lock lock(mutex_);
     if (visit->watches) --watchers_;
     if (visit->has_session) --stats_.sessions;
     if (visit->is_superuser) --superuser_sessions_;
-    std::erase(engine_users_, &visit->link);
-    visits_.erase(visit);
+    stop_awaiting(*visit);
+    std::erase(engine_users_, &*visit);
+    gone.splice(gone.end(), visits_, visit);
     if (engine_users_.empty()) no_users_.notify_all();
+    lock.unlock();
+    gone.clear();
+    --leaving_;
   }
 
   Outcome<> converse(Visit& visit) {
@@ -226,7 +256,7 @@ class ClientServer final : public Server {
       return serve_gateway(visit, request->proof, deadline);
     const sql::Login login =
         TRY(accept_startup(link, std::get<StartupPacket>(opening).bytes, link.stream().peer().to_string()));
-    sql::Engine* engine = TRY(use_engine(link));
+    sql::Engine* engine = TRY(use_engine(visit));
     const Outcome<sql::Role> role = authenticate(link, *engine, login.user, link.stream().channel_binding(),
                                                  options_.decoy_secret, deadline);
     TRY(admit(visit, login, role));
@@ -237,7 +267,7 @@ class ClientServer final : public Server {
 
   Outcome<> cancel(const CancelRequest& request) {
     const std::scoped_lock lock(mutex_);
-    for (Link* other : engine_users_) other->cancel_if_matches(request.session_id, request.secret);
+    for (Visit* other : engine_users_) other->link.cancel_if_matches(request.session_id, request.secret);
     return {};
   }
 
@@ -254,7 +284,7 @@ class ClientServer final : public Server {
     sql::Login login = TRY(accept_startup(link, hello.startup, hello.client_address));
     // A drain lets this login finish, and then moves the session.
     link.set_activity(Link::Activity::kWorking);
-    sql::Engine& engine = *TRY(use_engine(link));
+    sql::Engine& engine = *TRY(use_engine(visit));
     const bool may_write = !hello.is_for_reads;
     if (may_write && timeline_led_by(engine) == 0) return not_now("this node is not the primary");
     sql::Tickets::Holder holder{
@@ -274,6 +304,7 @@ class ClientServer final : public Server {
       return engine.tickets()->give_page(ticket, holder);
     };
     const auto converse_with = [&](sql::Ticket* ticket, const Resumption* resumption) {
+      visit.has_page = ticket != nullptr && ticket->page() != 0;
       const auto give_page_later = [&] {
         holder.deadline = now() + kPatienceForLatePage;
         return give_page(*ticket);
@@ -355,7 +386,7 @@ class ClientServer final : public Server {
   }
 
   // The engine stays until serve() is done with this link.
-  Outcome<sql::Engine*> use_engine(Link& link) {
+  Outcome<sql::Engine*> use_engine(Visit& visit) {
     const std::scoped_lock lock(mutex_);
     if (!open_) {
       ++stats_.refused;
@@ -363,7 +394,9 @@ class ClientServer final : public Server {
                    "the database system is not accepting connections: " + reason_,
                    "Try again, or connect to another node.");
     }
-    engine_users_.push_back(&link);
+    engine_users_.push_back(&visit);
+    visit.is_awaited = true;
+    ++awaited_;
     return engine_;
   }
 
@@ -408,6 +441,8 @@ class ClientServer final : public Server {
   const std::size_t most_sessions_;  // But for those that are kept for superusers.
   const std::size_t most_links_;
 
+  std::atomic<std::size_t> leaving_ = 0;  // Visits that are no longer listed, but still use the budget.
+
   Mutex transition_mutex_;  // Held through attach(), drain() and detach().
   mutable Mutex mutex_;
   CondVar no_users_;
@@ -417,14 +452,15 @@ class ClientServer final : public Server {
   bool open_ = false;
   Instant held_until_;
   std::string reason_ = "the node is starting";
-  Visits visits_;                    // Oldest first.
-  std::vector<Link*> engine_users_;  // Not by address, so that a simulation repeats.
+  Visits visits_;                     // Oldest first.
+  std::vector<Visit*> engine_users_;  // Not by address, so that a simulation repeats.
+  std::size_t awaited_ = 0;
   ServerStats stats_;
   std::size_t superuser_sessions_ = 0;
   std::size_t watchers_ = 0;
   std::function<ShardFacts()> facts_;  // Set once.
 
-  Task acceptor_;
+  std::vector<Task> acceptors_;
   Task watchman_;
 };
 

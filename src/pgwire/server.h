@@ -68,7 +68,7 @@ class Server {
   // Refuses logins with 57P03, and closes each session once it is outside a transaction and has been
   // sent all its answers. At the deadline it rolls back the transactions still open, but commits
   // under way are still answered. So the log must go on being saved meanwhile. True when every
-  // session is gone; follow it with detach() or attach().
+  // session is gone, or rests behind a gateway and starts nothing more; follow it with detach() or attach().
   virtual bool drain(std::string reason, Instant deadline) = 0;
   // The same, but it rolls nothing back. A long wait belongs here, since drain() holds detach() up.
   virtual bool await_rest(std::string reason, Instant deadline) = 0;
