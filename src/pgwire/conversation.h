@@ -24,7 +24,7 @@ class Conversation final : public sql::Client {
   // Returns when the client or the server has ended the session. With a ticket, it can resume later.
   // `give_page` is tried now and then, while that has none.
   void run(sql::Engine& engine, const sql::Login& login, sql::Ticket* ticket = nullptr,
-           std::function<Result<>()> give_page = {}, const Resumption* resumption = nullptr);
+           std::function<Result<>()> give_page = nullptr, const Resumption* resumption = nullptr);
 
   Result<> row_description(std::span<const sql::ColumnDescription> columns) override;
   Result<> data_row(ByteView body) override;
