@@ -46,7 +46,7 @@ It wrote about 490 MB/s on the whole, which at peak is 12.2 KB for a payment. Be
 ### Spare time
 
 A window cannot give the log a saturated disk. Each flush waits behind the window twice, so with 1.25 MiB and 114 MB/s to spare, a flush comes every 22 ms.
-Now the collector, a primary's merger and the chunks of a spill wait for the log to recover, as long as their room lasts. In a bad spell a payment then moved 10.4 KB, until the merger's room was used up.
+Now the collector, a primary's merger and the chunks of a spill wait for the log to recover, as long as their room lasts. Its gain in p99 was not measured by itself.
 At its limit the collector copies a batch for each few MB of log. It used to hurry all the way back to its budget.
 
 That replaces the window of 256 KiB for bad spells, which also throttled backups. The collector now gives way to those too.
@@ -65,7 +65,7 @@ Chains begin where merges end, so few merges made memory look worthless, and the
 
 ## One run at full size
 
-On that quiet machine, before the last two changes to the mark and the window. It passed every check.
+On that quiet machine, before the changes to the mark and to the windows. It passed every check.
 
 | | Payments a second | KB; transfers | p99, s | Room, GB |
 |---|--:|--:|--:|--:|
@@ -74,6 +74,24 @@ On that quiet machine, before the last two changes to the mark and the window. I
 
 In good spells p99 was 8 to 13 ms. **Bytes, room and steadiness exclude each other.** A spell of 15 s takes 5 GB, and in 0.6.0's room a payment costs 17 KB even without one.
 We let the node borrow free room before it makes payers wait. A disk that is short of room lends none.
+
+## Other loads
+
+Single runs on a crowded machine, so only the counts mean much. KB are the nodes' own count, without patches and versions.
+
+| The primary's KB for a payment, on aged rows | 0.6.0 | Before | After |
+|---|--:|--:|--:|
+| 2 million accounts, a sixteenth cached | 44.0 | 27.5 | **24.9** |
+| 5 million, a thirty-second | 52.7 | | **42.4** |
+| 2 million, a thirty-second | 54.6 | 57.9 | 58.4 |
+| 2 million, a sixty-fourth | 65.2 | 65.1 | 65.1 |
+
+The third row's cache is under 64 MiB, where edits get only a quarter of it. It is still 7% worse than 0.6.0. Transfers were not counted.
+
+- **Peak at a quarter of the size,** with no burst before it, took 17.0 KB, and a quarter of 44 GB.
+- **A backup from a standby** with 2.5 million accounts made 262 MB/s beside 20,100 payments a second, and before 195 beside 22,500. It was not run at full size, nor at peak.
+- **Cold reads,** in turn with 0.6.0, three times each. A balance and a statement read 7.0 to 7.3 KB in both, and a receipt 7.4 to 8.3 in place of 12.2 to 13.1. Their rates overlapped.
+- **Loads,** side by side with 0.6.0, took 15.5, 28.8 and 56.4 s against 14.5, 27.0 and 59.7.
 
 ## Not built
 
