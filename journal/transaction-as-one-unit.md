@@ -38,6 +38,23 @@ Those figures are per cent of the workers' processor time, with 95% intervals. I
 | A leaf's search and sort | `guarded`: 11,800 instructions became 7,100 |
 | `COPY` splits, checks and counts with less | 676,000 instructions became 588,000, with the three changes above |
 
+## Against 0.6.0
+
+All of these together, with the release's other changes up to `3e62b338`. A primary and a standby ran flat out for 2 s, in turn with 0.6.0, and their books were checked.
+Other work kept the machine's load near 100, so the rates say little. **Only `COPY` clearly takes less processor time.** No quiet machine was free for this.
+
+| Three runs | 0.6.0's µs | Now | 0.6.0's thousands a second | Now |
+|---|--:|--:|--:|--:|
+| A payment, singly, with TLS | 175, 173, 168 | 183, 183, 173 | 22.2, 22.2, 21.8 | 22.2, 21.8, 19.3 |
+| `cards` | 456, 475, 473 | 464, 437, 463 | 5.4, 4.3, 4.7 | 4.6, 5.3, 4.9 |
+| `journals` | 170, 152, 171 | 169, 163, 163 | 14.3, 12.9, 12.1 | 15.8, 15.7, 14.8 |
+| `guarded` | 161, 154, 178 | 162, 151, 175 | 15.1, 16.8, 13.4 | 15.9, 16.3, 12.0 |
+| `wallets` | 389, 350, 338 | 375, 354, 343 | 4.8, 6.0, 7.3 | 5.8, 5.4, 6.0 |
+| `COPY`, a thousand rows | 1,170, 1,110, 1,220 | 1,100, 1,010, 1,000 | 1,187, 1,014, 1,001 | 1,025, 1,272, 1,229 |
+
+Run at the same time as the build before these changes, `guarded` had taken 125, 115 and 125 µs against 162, 145 and 132. Why that gain is missing above was not found out.
+At 3,000 a second, side by side with 0.6.0, `guarded` took 3% less, and single payments the same.
+
 ## Tried and dropped
 
 Switches of one build on a quiet machine, three runs of a second each. Its host withheld up to a third of the time, and the same setting varied eightfold, so only runs next to each other say anything.
@@ -48,12 +65,12 @@ Switches of one build on a quiet machine, three runs of a second each. Its host 
 | Workers pinned to cores; the heap on huge pages; no prefetching of the log's ring | Nothing shows |
 | No polling for the next request | `wallets`: 228 µs beside 262, at the same rate, in one pair. [Few clients need it](confirming-reads.md) |
 | No echo line either | Half the rate or less |
-| **Workers kept 90% awake, and as few as two** | A fifth to a quarter less processor time for every load, and 10 to 20% less rate. It is the largest effect found, and a trade-off |
+| **Workers kept 90% awake, and as few as two** | From 10 to 30% less processor time for every load, and 5 to 30% less rate. It is the largest effect found, and a trade-off |
 | `-O3 -fno-plt` | 1 to 3% fewer instructions, and a tenth more code |
 
 ## Wrong guesses
 
-- **That rates by `pgbench` follow the server's processor time.** `cards` gave 31,000 a second from four threads and 36,000 from twelve, with half of the machine idle. Waits for a standby and for busy rows decide.
+- **That rates by `pgbench` follow the server's processor time.** `cards` gave 31,000 a second from four threads and 36,000 from twelve, with about a third of the machine idle. We guess that the waits for a standby decide, but did not trace that.
 - **That the roots' latches were costly.** Taking them away hardly shows on eight to twelve workers. It may on more.
 
 ## Not built
