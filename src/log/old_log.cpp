@@ -37,8 +37,13 @@ OldLog::~OldLog() { --readers_; }
 Result<std::size_t> OldLog::read(Lsn from, Lsn limit, ByteSpan into) {
   const std::size_t wanted = std::min<std::uint64_t>(into.size(), limit.bytes_since(from));
   if (wanted == 0) return 0;
+  TRY(read_raw(from, into.first(wanted)));
+  return intact_prefix({into.data(), wanted}, from, history_);
+}
+
+Result<> OldLog::read_raw(Lsn from, ByteSpan into) const {
   const Lsn first = block_start(from);
-  const Lsn end = block_end(from + wanted);
+  const Lsn end = block_end(from + into.size());
   const AlignedBuffer blocks(end.bytes_since(first), AlignedBuffer::Pages::kSmall);
   for (Lsn at = first; at < end;) {
     const auto next = segments_.upper_bound(at);
@@ -49,10 +54,8 @@ Result<std::size_t> OldLog::read(Lsn from, Lsn limit, ByteSpan into) {
                      blocks.span().subspan(at.bytes_since(first), until.bytes_since(at))));
     at = until;
   }
-  const ByteView bytes(blocks.data() + from.bytes_since(first), wanted);
-  const std::size_t intact = intact_prefix(bytes, from, history_);
-  store_raw(into.data(), bytes.substr(0, intact));
-  return intact;
+  store_raw(into.data(), ByteView(blocks.data() + from.bytes_since(first), into.size()));
+  return {};
 }
 
 }  // namespace tideline

@@ -20,6 +20,8 @@ class OldLog final : public LogSource {
   ~OldLog() override;
 
   [[nodiscard]] Result<std::size_t> read(Lsn from, Lsn limit, ByteSpan into) override;
+  // As Log::read_raw().
+  [[nodiscard]] Result<> read_raw(Lsn from, ByteSpan into) const;
 
  private:
   std::atomic<int>& readers_;

@@ -9,6 +9,8 @@ namespace tideline {
 namespace {
 
 constexpr std::size_t kEditShares = 4;
+// Sorting a byte of log by page takes about as long as copying so many of a page.
+constexpr std::uint64_t kCostOfLogByte = 2;
 
 // The missed edits of every fourth group of pages, until all have come. They take their memory from the
 // pending edits'. For one thread.
@@ -134,7 +136,7 @@ Result<std::uint64_t> take_missed_edits(PageCache& cache, std::span<const PageRa
   PageCache::Parts& parts = cache.parts();
   Gap& gap = *parts.base.gap();
   CHECK(log.from() == gap.from() && log.to() == parts.position.opened_at);
-  const bool log_is_less = log.to().bytes_since(log.from()) < gap.pages_left() * kPageBytes;
+  const bool log_is_less = kCostOfLogByte * log.to().bytes_since(log.from()) < gap.pages_left() * kPageBytes;
   if (!log_is_less && fault_point("gap.edits_by_size")) return 0;
   TRY(fault_point("gap.by_edits"));
   std::deque<EditShare> shares;

@@ -31,8 +31,8 @@ class MissedLog {
 
 // Once the gap is narrowed to `changed`, and the patches are back. Puts the missed edits before those that
 // replay has left pending, which takes their pages out of the gap. Pages that were cleared stay, and so do
-// those whose edits are many or find no memory. All stay after an error, or if they are fewer bytes than the
-// log. Gives how many left.
+// those whose edits are many or find no memory. All stay after an error, or if copying them costs less.
+// Gives how many left.
 //
 // Only for the cache that opened first after the leap of a whole node: later, patches may hold edits from
 // past the gap, and the files copies that tore.

@@ -45,6 +45,8 @@ void Warmer::read(std::vector<PageId> pages, const std::stop_token& stop) {
   for (std::size_t next = 0; next < pages.size() && table_.has_room() && !stop.stop_requested();) {
     std::vector<PagePin> batch;
     for (; next < pages.size() && batch.size() < batch_pages; ++next) {
+      // The fill brings those, at its own pace.
+      if (const Gap* gap = loader_.base().gap(); gap != nullptr && gap->lacks(pages[next])) continue;
       auto pin = table_.find_or_add(pages[next]);
       if (!pin) return;
       batch.push_back(*std::move(pin));

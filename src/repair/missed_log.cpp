@@ -2,7 +2,6 @@
 
 #include "base/fields.h"
 #include "base/memory.h"
-#include "log/each_record.h"
 #include "log/old_log.h"
 #include "repair/log_excerpt.h"
 #include "runtime/task.h"
@@ -49,73 +48,8 @@ constexpr auto kFields<ThinSlice> =
 
 namespace {
 
-class OwnAndMembersLog final : public MissedLog {
- public:
-  OwnAndMembersLog(std::unique_ptr<OldLog> own, Lsn from, SliceRequest missed, AskAboutMissedLog ask)
-      : own_(std::move(own)), from_(from), missed_(missed), ask_(std::move(ask)) {}
-
-  Lsn from() const override { return from_; }
-  Lsn to() const override { return missed_.end; }
-
-  Result<> read(const Take& take, const std::stop_token& stop) override {
-    TRY(read_own(take, stop));
-    own_.reset();
-    return read_members(take, stop);
-  }
-
-  void release(const std::stop_token& stop) override {
-    own_.reset();
-    (void)ask_(encode_fields(SliceRequest{.end = to(), .timeline = missed_.timeline, .needed_from = to()}),
-               stop);
-  }
-
- private:
-  Result<> read_own(const Take& take, const std::stop_token& stop) {
-    Bytes thin;
-    TRY(for_each_record(*own_, from_, missed_.from, [&](const Record& record) -> Result<> {
-      if (stop.stop_requested()) return fail(ErrorCode::kStopped, "filling the gap was stopped");
-      TRY(append_thinned(thin, record));
-      if (thin.size() < kMostSliceBytes) return {};
-      TRY(take({&thin, 1}));
-      thin.clear();
-      return {};
-    }));
-    return take({&thin, 1});
-  }
-
-  // An edit that went missing would spoil its page, so each slice must begin where the last one ended.
-  Result<> read_members(const Take& take, const std::stop_token& stop) {
-    const std::uint64_t bytes =
-        std::clamp(to().bytes_since(missed_.from) / (2 * kSlicesInARound), kLeastSliceBytes, kMostSliceBytes);
-    for (Lsn reached = missed_.from; reached < to();) {
-      std::vector<ThinSlice> slices(
-          std::min(kSlicesInARound, (to().bytes_since(reached) + bytes - 1) / bytes));
-      TRY(parallel_for("gap-filler", kSlicesAtOnce, slices.size(), [&](std::size_t i) -> Result<> {
-        const SliceRequest request{reached + i * bytes, bytes, to(), missed_.timeline, reached};
-        slices[i] = TRY(decode_fields<ThinSlice>(TRY(ask_(encode_fields(request), stop))));
-        return {};
-      }));
-      const Lsn asked_until = std::min(to(), reached + slices.size() * bytes);
-      std::vector<Bytes> lists;
-      for (ThinSlice& slice : slices) {
-        if (slice.start != reached || slice.end <= reached || slice.end > to()) continue;
-        reached = slice.end;
-        lists.push_back(std::move(slice.edits));
-      }
-      if (reached < asked_until)
-        return fail(ErrorCode::kUnavailable, "its source has no record at {}", reached);
-      TRY(take(lists));
-    }
-    return {};
-  }
-
-  std::unique_ptr<OldLog> own_;
-  const Lsn from_;
-  const SliceRequest missed_;
-  const AskAboutMissedLog ask_;
-};
-
-Result<ThinSlice> thin_slice(Log& log, const History& history, const SliceRequest& request) {
+template <class RawLog>
+Result<ThinSlice> thin_slice(RawLog& log, const History& history, const SliceRequest& request) {
   const Lsn until = std::min(request.end, request.from + std::min(request.bytes, kMostSliceBytes));
   if (until <= request.from) return ThinSlice();
   const ByteSpan raw = task_local<RawSlice>().buffer.span().first(
@@ -131,6 +65,85 @@ Result<ThinSlice> thin_slice(Log& log, const History& history, const SliceReques
   return slice;
 }
 
+using FetchSlice = std::function<Result<ThinSlice>(const SliceRequest&)>;
+
+// Moves `rest` on. An edit that went missing would spoil its page, so each slice must begin where the last
+// one ended.
+Result<std::vector<Bytes>> fetch_round(SliceRequest& rest, const FetchSlice& fetch) {
+  std::vector<ThinSlice> slices(
+      std::min(kSlicesInARound, (rest.end.bytes_since(rest.from) + rest.bytes - 1) / rest.bytes));
+  rest.needed_from = rest.from;
+  TRY(parallel_for("gap-filler", kSlicesAtOnce, slices.size(), [&](std::size_t i) -> Result<> {
+    SliceRequest request = rest;
+    request.from = rest.from + i * rest.bytes;
+    slices[i] = TRY(fetch(request));
+    return {};
+  }));
+  const Lsn asked_until = std::min(rest.end, rest.from + slices.size() * rest.bytes);
+  std::vector<Bytes> lists;
+  for (ThinSlice& slice : slices) {
+    if (slice.start != rest.from || slice.end <= rest.from || slice.end > rest.end) continue;
+    rest.from = slice.end;
+    lists.push_back(std::move(slice.edits));
+  }
+  if (rest.from < asked_until) return fail(ErrorCode::kUnavailable, "the log has no record at {}", rest.from);
+  return lists;
+}
+
+// One round arrives while the last is taken.
+Result<> read_in_rounds(SliceRequest rest, const FetchSlice& fetch, const MissedLog::Take& take,
+                        const std::stop_token& stop) {
+  rest.bytes =
+      std::clamp(rest.end.bytes_since(rest.from) / (2 * kSlicesInARound), kLeastSliceBytes, kMostSliceBytes);
+  for (std::vector<Bytes> arrived; rest.from < rest.end || !arrived.empty();) {
+    if (stop.stop_requested()) return fail(ErrorCode::kStopped, "filling the gap was stopped");
+    const std::vector<Bytes> last = std::exchange(arrived, {});
+    TRY(parallel_for("gap-filler", 2, 2, [&](std::size_t job) -> Result<> {
+      if (job == 0) return take(last);
+      if (rest.from < rest.end) arrived = TRY(fetch_round(rest, fetch));
+      return {};
+    }));
+  }
+  return {};
+}
+
+class OwnAndMembersLog final : public MissedLog {
+ public:
+  OwnAndMembersLog(std::unique_ptr<OldLog> own, const ControlState& state, SliceRequest missed,
+                   AskAboutMissedLog ask)
+      : own_(std::move(own)),
+        history_(state.history),
+        from_(state.redo),
+        missed_(missed),
+        ask_(std::move(ask)) {}
+
+  Lsn from() const override { return from_; }
+  Lsn to() const override { return missed_.end; }
+
+  Result<> read(const Take& take, const std::stop_token& stop) override {
+    const auto own = [this](const SliceRequest& request) { return thin_slice(*own_, history_, request); };
+    TRY(read_in_rounds({.from = from_, .end = missed_.from}, own, take, stop));
+    own_.reset();
+    const auto members = [&](const SliceRequest& request) -> Result<ThinSlice> {
+      return decode_fields<ThinSlice>(TRY(ask_(encode_fields(request), stop)));
+    };
+    return read_in_rounds(missed_, members, take, stop);
+  }
+
+  void release(const std::stop_token& stop) override {
+    own_.reset();
+    (void)ask_(encode_fields(SliceRequest{.end = to(), .timeline = missed_.timeline, .needed_from = to()}),
+               stop);
+  }
+
+ private:
+  std::unique_ptr<OldLog> own_;
+  const History history_;
+  const Lsn from_;
+  const SliceRequest missed_;
+  const AskAboutMissedLog ask_;
+};
+
 }  // namespace
 
 Result<std::unique_ptr<MissedLog>> reserve_missed_log(const Control& control, Log& log, Lsn target,
@@ -144,7 +157,7 @@ Result<std::unique_ptr<MissedLog>> reserve_missed_log(const Control& control, Lo
   TRY(ask(encode_fields(missed), stop));
   // No log goes from the redo pointer on, and that stands still.
   auto own = TRY(OldLog::open(control, state.history, state.redo, missed.from));
-  return std::make_unique<OwnAndMembersLog>(std::move(own), state.redo, missed, std::move(ask));
+  return std::make_unique<OwnAndMembersLog>(std::move(own), state, missed, std::move(ask));
 }
 
 Result<Bytes> answer_about_missed_log(Log& log, ByteView request,
