@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What a start, a failover and a rewind read on a sparse shard of 2 TiB, and how long they take.
+"""What a start, a failover and a rejoin read on a sparse shard of 2 TiB, and how long they take.
 
 Real rows lie scattered among holes, and every page has a version. Each node takes a 500th of `--gib` on
 disk, and 4 MiB for each run of rows. It needs the program `tree_ballast`, which is built on request.
@@ -18,6 +18,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import tools
+from one_machine import events_in
 from shards import Tideline, sql
 
 ROWS_A_PAGE = 8
@@ -115,10 +116,27 @@ class Sparse(Tideline):
             self.diverge_and_kill(old)
             write = "UPDATE accounts SET balance = 100 WHERE id = 1 RETURNING id"
             wait_until(lambda: sql(self.conninfo(), write, check=False))
-        with self.measuring("rejoin"):
+        self.write_meanwhile()
+        began = time.time()
+        with self.measuring("serves"):
             self.restart(old)
-            wait_until(lambda: old in self.serving())
+            wait_until(
+                lambda: sql(self.conninfo(old), "SELECT balance FROM accounts WHERE id = 3", check=False)
+            )
+        with self.measuring("then whole"):
+            wait_until(lambda: self.is_whole(old))
+        for event in events_in(self.dir, began, time.time()):
+            if event.node == old and event.kind != "client.login":
+                print(event.at_s, event.kind, event.message[:60])
         print(json.dumps(self.rejoin_detail(old)))
+
+    def write_meanwhile(self) -> None:
+        """Small changes to every page of rows, which leave the balances as they were."""
+        goal = self.log_position() + (self.args.missed_mb << 20)
+        while self.log_position() < goal:
+            for sign in "+-":
+                sql(self.conninfo(), f"UPDATE accounts SET balance = balance {sign} 1 WHERE id % 8 = 0")
+        wait_until(self.archived)
 
 
 def main() -> None:
@@ -128,6 +146,7 @@ def main() -> None:
     parser.add_argument("--pages", type=int, default=160_000, help="that hold rows")
     parser.add_argument("--run", type=int, default=8, help="of those that lie side by side, up to 31")
     parser.add_argument("--diverge-seconds", type=float, default=3)
+    parser.add_argument("--missed-mb", type=int, default=256, help="of log, while the old primary is away")
     parser.add_argument("--cache-mb", type=int, default=256)
     parser.add_argument("--edits-gb", type=float, default=0, help="pending edits; give twice the cache")
     parser.add_argument("--standbys", type=int, default=2)
