@@ -81,7 +81,6 @@ might not be listed again, and no simulation has run with it.
 
 ## Not done
 
-- The gap is filled by pages alone. At 2 TB a payment changes several cold pages, so that moves about four times the bytes of the log, and a node may be whole later than by replay.
-  Beyond about a minute and a half away at peak, the pages would miss the default deadline, and the node catches up first, as before. Filling the gap with its edits, and copying only the large values, would mend both.
-- A node that kept running does not leap. Diverged pages are still copied before the node serves.
+- Filling the gap by pages alone moved four times the log at 2 TB, and a node leapt neither after a long absence nor if it had kept running. [Edits first](edits-first.md) mends those.
+- Diverged pages are still copied before the node serves.
 - A crash starts the copy again.
