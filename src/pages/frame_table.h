@@ -56,7 +56,7 @@ class FrameTable {
       __builtin_prefetch(&frames_[link - 1].changed, 1);
     }
   }
-  [[nodiscard]] Frame* guess(PageId id) const {
+  [[nodiscard]] const Frame* guess(PageId id) const {
     const std::uint32_t link = bucket_of(id).load(std::memory_order_acquire);
     return link != 0 && frames_[link - 1].id.load(std::memory_order_relaxed) == id ? &frames_[link - 1]
                                                                                    : nullptr;

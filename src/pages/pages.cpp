@@ -88,14 +88,6 @@ Result<std::vector<bool>> PageCache::logged_among(PageRange range) {
   return logged;
 }
 
-const Frame* PageCache::peek(PageId id) {
-  if (!parts_->position.writable || parts_->base.gap() != nullptr) return nullptr;
-  Frame* const frame = parts_->table.guess(id);
-  if (frame == nullptr || !frame->ready()) return nullptr;
-  frame->touch();
-  return frame;
-}
-
 bool PageCache::holds(PageId id) {
   const PagePin pinned = parts_->table.find(id);
   return pinned && pinned.frame().ready();

@@ -79,9 +79,6 @@ class PageCache {
   [[nodiscard]] Result<std::vector<bool>> logged_among(PageRange range);
   // Whether the page is in memory. Only a hint. Never waits, so it is allowed under a latch.
   [[nodiscard]] bool holds(PageId id);
-  // The page's frame, without a pin, so that it may change or hold another page at any moment. Null if it is
-  // not plainly there, and on a standby, whose readers must wait for replay.
-  [[nodiscard]] const Frame* peek(PageId id);
   // Reads the absent ones of these pages in one go, up to prefetch_limit() of them.
   void prefetch(std::span<const PageId> pages);
   [[nodiscard]] std::size_t prefetch_limit() const { return usable_pages() / 32; }

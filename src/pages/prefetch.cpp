@@ -13,7 +13,6 @@ void PageCache::prefetch(std::span<const PageId> pages) {
   const std::size_t limit = prefetch_limit();
   for (const PageId id : pages) {
     if (wanted.size() >= limit || number_of(id) >= kMaxPageCount) break;
-    if (peek(id) != nullptr) continue;
     if (const PagePin present = table.search(id); present && present.frame().loaded()) {
       present.frame().touch();
     } else if (const auto at = std::ranges::lower_bound(wanted, id); at == wanted.end() || *at != id) {

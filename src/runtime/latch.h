@@ -22,8 +22,6 @@ class Latch {
     if ((state_.exchange(0, std::memory_order_release) & kSleepers) != 0) wake_all();
   }
 
-  [[nodiscard]] bool has_writer() const { return (state_.load(std::memory_order_acquire) & kWriter) != 0; }
-
   void lock_shared() {
     if (!try_lock_shared()) lock_slow(false);
   }

@@ -3,7 +3,6 @@
 #include <boost/container/small_vector.hpp>
 
 #include "tree/node.h"
-#include "tree/peek.h"
 #include "tree/unread_leaf.h"
 
 namespace tideline {
@@ -29,23 +28,14 @@ void step_down(LeafGuess& guess, const TreeNode* node) {
   guess.level = inner ? node->level() - 1 : 0;
 }
 
-// False if it takes the latch.
-bool step_down_unlatched(PageCache& cache, LeafGuess& guess) {
-  const auto child = peek_at_child(cache, guess.tree, guess.page, {guess.key});
-  if (!child || child->level >= guess.level) return false;
-  guess.page = child->page;
-  guess.level = child->level;
-  return true;
-}
-
 // All processors share a root's latch, so it is taken once.
 void leave_roots(PageCache& cache, std::span<LeafGuess> guesses) {
   for (LeafGuess& guess : guesses) guess = {guess.tree, guess.key, root_of(guess.tree), kRoot, guess.whole};
   for (std::size_t first = 0; first < guesses.size(); ++first) {
-    if (guesses[first].level != kRoot || step_down_unlatched(cache, guesses[first])) continue;
+    if (guesses[first].level != kRoot) continue;
     visit(cache, guesses[first], [&](const TreeNode* root) {
       for (LeafGuess& guess : guesses.subspan(first)) {
-        if (guess.tree == guesses[first].tree && guess.level == kRoot) step_down(guess, root);
+        if (guess.tree == guesses[first].tree) step_down(guess, root);
       }
     });
   }
@@ -69,7 +59,7 @@ void guess_and_warm_leaves(PageCache& cache, std::span<LeafGuess> guesses) {
   leave_roots(cache, guesses);
   while (prefetch(cache, guesses, false)) {
     for (LeafGuess& guess : guesses) {
-      if (guess.level == 0 || step_down_unlatched(cache, guess)) continue;
+      if (guess.level == 0) continue;
       visit(cache, guess, [&](const TreeNode* node) {
         if (node != nullptr) node->warm_slots();
         step_down(guess, node);

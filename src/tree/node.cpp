@@ -6,15 +6,31 @@
 #include <numeric>
 
 #include "base/cache_lines.h"
-#include "tree/search.h"
 
 namespace tideline {
 namespace {
 
 constexpr std::size_t kMaxSlackBytes = 16;
 
-using tree_search::before;
-using tree_search::head_of;
+// The first eight bytes, padded with zeros, as a number that orders as they do.
+[[gnu::always_inline]] inline std::uint64_t head_of(ByteView key) {
+  const std::size_t size = key.size();
+  // A short key is covered by pieces that may overlap.
+  const auto piece = [&]<class Word>(Word, std::size_t at) {
+    return std::uint64_t{load<Word>(key.data() + at)} << 8 * at;
+  };
+  if (size >= 8) return std::byteswap(load<std::uint64_t>(key.data()));
+  if (size >= 4) return std::byteswap(piece(std::uint32_t{}, 0) | piece(std::uint32_t{}, size - 4));
+  if (size >= 2) return std::byteswap(piece(std::uint16_t{}, 0) | piece(std::uint16_t{}, size - 2));
+  return size == 0 ? 0 : std::byteswap(piece(std::uint8_t{}, 0));
+}
+
+// Most keys differ early, and then this saves a call.
+[[gnu::always_inline]] inline bool before(ByteView left, ByteView right) {
+  const std::uint64_t left_head = head_of(left);
+  const std::uint64_t right_head = head_of(right);
+  return left_head != right_head ? left_head < right_head : left < right;
+}
 
 std::uint16_t hash_of(ByteView key) {
   constexpr std::uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
@@ -74,7 +90,10 @@ class Boundaries {
 std::uint16_t leaf_digest(ByteView key) { return hash_of(key); }
 
 std::uint16_t TreeNode::digest_of(ByteView key) const {
-  return level() == 0 ? hash_of(key) : tree_search::inner_digest(low(), high(), key);
+  if (level() == 0) return hash_of(key);
+  const ByteView lower = low();
+  const std::size_t shared = std::ranges::mismatch(lower, high()).in1 - lower.begin();
+  return static_cast<std::uint16_t>(head_of(key.substr(std::min(shared, key.size()))) >> 48);
 }
 
 bool TreeNode::covers(const Target& target) const {
@@ -182,7 +201,23 @@ NodeImage TreeNode::packed(std::span<const std::uint16_t> entries, ByteView high
   return image;
 }
 
-std::size_t TreeNode::child_index(Target target) const { return tree_search::child_index_in(*this, target); }
+std::size_t TreeNode::child_index(Target target) const {
+  std::size_t first = 0;
+  std::size_t past = count();
+  if (target.just_before && target.key.empty()) return past - 1;
+  const std::uint16_t wanted = digest_of(target.key);
+  while (past - first > 1) {
+    const std::size_t middle = (first + past) / 2;
+    if (const std::uint16_t digest = slot(kFenceSlots + middle).digest; digest != wanted) {
+      (digest < wanted ? first : past) = middle;
+      continue;
+    }
+    const bool reached =
+        target.just_before ? before(key(middle), target.key) : !before(target.key, key(middle));
+    (reached ? first : past) = middle;
+  }
+  return first;
+}
 
 void NodeEditor::put(std::size_t offset, ByteView bytes) {
   if (bytes.empty()) return;

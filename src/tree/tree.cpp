@@ -1,7 +1,6 @@
 #include "tree/tree.h"
 
 #include "runtime/fault.h"
-#include "tree/peek.h"
 
 namespace tideline {
 namespace {
@@ -37,13 +36,7 @@ Result<LatchedNode<kExclusive>> Tree::find(Target target, PageNumber hint, unsig
   PageNumber page = hint != 0 ? hint : root;
   std::optional<unsigned> expected = hint != 0 ? std::optional(level) : std::nullopt;
 
-  for (bool has_peeked = false;;) {
-    if (!expected && !std::exchange(has_peeked, true)) {
-      if (const auto reached = peek_down(cache_, id_, target, level)) {
-        page = reached->page;
-        expected = reached->level;
-      }
-    }
+  while (true) {
     PagePin pin = TRY(cache_.pin(page_id(page)));
     if (expected) TreeNode(page_body(pin.frame().page)).warm_ends();
     if (expected == level) {
