@@ -125,6 +125,7 @@ class Sites:
             time.sleep(0.2)
         self.west.settings += ["--follow", "s3://backups/west"]
         self.west.up(lambda conninfo: None)
+        self.west.conninfos[""] += " target_session_attrs=read-write"  # For after its promotion.
 
     def await_west(self) -> None:
         goal = self.east.log_position()
@@ -187,10 +188,13 @@ class Sites:
     def move_back(self, listed: set[int]) -> None:
         load, prober = self.pay(self.west, self.args.rate), Prober(self.west.conninfo(), 0.01)
         time.sleep(SETTLING_S)
-        began = time.time()
+        began, heir = time.time(), Prober(self.east.conninfo(), 0.01)
         self.east.run("promote", "--planned", "--yes")
-        sql(self.east.conninfo(), "UPDATE drill_clock SET ms = 0")
-        self.note(move_pause_s=prober.longest_gap_s(began))
+        while not heir.commits:
+            time.sleep(0.1)
+        for each in (prober, heir):
+            each.longest_gap_s(began)  # It stops.
+        self.note(move_pause_s=heir.commits[0] - prober.commits[-1])
         load.stop()
         self.west.run("follow")
         self.note(acknowledged=len(self.acknowledged()), lost=len(self.lacking_in(self.east) - listed))

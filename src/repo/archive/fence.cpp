@@ -95,7 +95,6 @@ Result<bool> was_taken_over(Repository& repository, Timeline timeline, const std
 
 Result<> answer_fence(Repository& repository, Timeline timeline, Lsn stopped_at,
                       const std::stop_token& stop) {
-  TRY(repository.connect_to_write(stop));
   return repository.put(answer_key(timeline), bytes_of(stopped_at), stop);
 }
 

@@ -34,7 +34,7 @@ struct FenceOutcome {
 // Whether a later term has the archive, so that no more of this one's log can reach it.
 [[nodiscard]] Result<bool> was_taken_over(Repository& repository, Timeline timeline,
                                           const std::stop_token& stop);
-// Only once no node of that shard can lead again.
+// Only once no node of that shard can lead again. Requires connect_to_write().
 [[nodiscard]] Result<> answer_fence(Repository& repository, Timeline timeline, Lsn stopped_at,
                                     const std::stop_token& stop);
 // Before that shard leads again after all.

@@ -16,6 +16,7 @@ namespace tideline {
 namespace {
 
 constexpr Duration kLookGap = 200ms;
+constexpr Duration kLookGapInPromotion = 10ms;  // Writes may be waiting.
 constexpr Duration kRetryGap = 500ms;
 constexpr Duration kChoreGap = 1s;
 constexpr Duration kLongestPass = 2s;  // Then it looks whether the archive has another history.
@@ -167,7 +168,8 @@ class ArchiveFollower {
       publish(at_rest ? "" : at_rest.error().message);
       if (!at_rest.value_or(true)) continue;
       TRY(serve());
-      sleep_for(at_rest ? kLookGap : kRetryGap, turn_.stop);
+      const Duration look_gap = links_.following.ignores_delay ? kLookGapInPromotion : kLookGap;
+      sleep_for(at_rest ? look_gap : kRetryGap, turn_.stop);
     }
     return {};
   }

@@ -74,6 +74,11 @@ void stand_down(WhichRepo fenced, repo::Archiver& archiver, Storage& storage, St
   const Timeline timeline = turn.timeline;
   const std::string reason =
       "another site is being promoted; this one archives its last log there, and stops";
+  // That takes many round trips, for which writes would otherwise wait.
+  Result<> connected;
+  Task connecting = start_task("fence-connect", [&](const std::stop_token& done) {
+    connected = repository.connect_to_write(TimeLimit(kLongestAnswer, done).token());
+  });
   service.drain(reason, now() + kDrainTime);
   service.shut_clients_out(NodeState::kCatchingUp, reason);
   const Lsn acknowledged = storage.log().saved().get();
@@ -89,8 +94,11 @@ void stand_down(WhichRepo fenced, repo::Archiver& archiver, Storage& storage, St
   const bool ended = end_shard(standing, links, timeline, repository.url(), stop);
   (void)fault_point("fence.recorded");
   if (!ended || !archived) return;
+  connecting.join();
   const TimeLimit limit(kLongestAnswer, standing.stopping());
-  const Result<> answered = repo::answer_fence(*repository.patient(), timeline, acknowledged, limit.token());
+  const auto patient = repository.patient();
+  Result<> answered = connected ? connected : patient->connect_to_write(limit.token());
+  if (answered) answered = repo::answer_fence(*patient, timeline, acknowledged, limit.token());
   if (!answered) report_warning("role.fence_unanswered", "{}", answered.error().message);
 }
 
