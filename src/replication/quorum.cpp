@@ -72,6 +72,7 @@ bool Quorum::join(const std::string& name, Incarnation incarnation, std::uint64_
 }
 
 bool Quorum::hear(const std::string& name, std::uint64_t stream_id, const stream::Ack& ack, Lsn marked) {
+  const WakeBatch wakes;
   const std::lock_guard lock(mutex_);
   Standby& standby = standbys_.at(name);
   if (standby.stream_id != stream_id) return false;
@@ -149,6 +150,7 @@ bool Quorum::hear_echo(const std::string& name, std::uint64_t stream_id, std::ui
 }
 
 void Quorum::on_local_flush() {
+  const WakeBatch wakes;
   const std::lock_guard lock(mutex_);
   heard_.notify_all();
   raise_saved();

@@ -5,16 +5,17 @@
 #include <mutex>
 #include <utility>
 
-#include "runtime/strand.h"
+#include "runtime/worker.h"
 
 namespace tideline {
-namespace {
 
 struct Sleeper : boost::intrusive::list_base_hook<> {
   const void* word = nullptr;
   Strand* strand = nullptr;
   Sleeper* next_woken = nullptr;
 };
+
+namespace {
 
 struct alignas(64) Bucket {
   std::mutex mutex;  // Never held across a wait.
@@ -27,13 +28,35 @@ Bucket& bucket_of(const void* word) {
   return (*buckets)[reinterpret_cast<std::uintptr_t>(word) * 0x9E3779B97F4A7C15 >> (64 - kBits)];
 }
 
+// In the order in which they were chosen. A sleeper may be gone once it is unparked.
+void wake_chosen(Strand& waker) {
+  Sleeper* first = nullptr;
+  while (Sleeper* const sleeper = waker.to_wake) {
+    waker.to_wake = std::exchange(sleeper->next_woken, first);
+    first = sleeper;
+  }
+  WorkerBells bells;
+  while (first != nullptr) {
+    Strand& strand = *std::exchange(first, first->next_woken)->strand;
+    LightStrand* const light = strand.light();
+    light != nullptr ? light->unpark(bells) : strand.unpark();
+  }
+}
+
 }  // namespace
+
+WakeBatch::WakeBatch() { ++Strand::current().wake_batches; }
+
+WakeBatch::~WakeBatch() {
+  if (Strand& self = Strand::current(); --self.wake_batches == 0) wake_chosen(self);
+}
 
 void futex_wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Instant deadline) {
   Bucket& bucket = bucket_of(&word);
   Sleeper self;
   self.word = &word;
   self.strand = &Strand::current();
+  wake_chosen(*self.strand);  // One of them may be the one to wake this task.
   std::unique_lock lock(bucket.mutex);
   if (word.load() != expected) return;
   bucket.sleepers.push_back(self);
@@ -47,19 +70,18 @@ void futex_wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, 
 
 void futex_wake(const std::atomic<std::uint32_t>* word, int count) {
   Bucket& bucket = bucket_of(word);
-  Sleeper* woken = nullptr;
+  Strand& self = Strand::current();
   {
     const std::lock_guard lock(bucket.mutex);
-    Sleeper** last = &woken;
     for (auto next = bucket.sleepers.begin(); next != bucket.sleepers.end() && count > 0;) {
       Sleeper& sleeper = *next++;
       if (sleeper.word != word) continue;
       bucket.sleepers.erase(bucket.sleepers.iterator_to(sleeper));
-      *std::exchange(last, &sleeper.next_woken) = &sleeper;
+      sleeper.next_woken = std::exchange(self.to_wake, &sleeper);
       --count;
     }
   }
-  while (woken != nullptr) std::exchange(woken, woken->next_woken)->strand->unpark();
+  if (self.wake_batches == 0) wake_chosen(self);
 }
 
 }  // namespace tideline

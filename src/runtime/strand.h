@@ -12,6 +12,7 @@ namespace tideline {
 
 class LightStrand;
 class TaskWaits;
+struct Sleeper;
 
 class Strand {
  public:
@@ -32,6 +33,8 @@ class Strand {
   [[nodiscard]] static std::size_t new_local_slot();
   std::vector<std::shared_ptr<void>> locals;
   std::shared_ptr<TaskWaits> waits;  // Null unless they are watched.
+  int wake_batches = 0;              // See WakeBatch.
+  Sleeper* to_wake = nullptr;        // The last that was chosen comes first.
 };
 
 }  // namespace tideline

@@ -36,6 +36,7 @@ void Watermark::close() {
 }
 
 void Watermark::wake_satisfied() const {
+  const WakeBatch wakes;
   Waiter* satisfied = nullptr;
   {
     const std::lock_guard lock(mutex_);

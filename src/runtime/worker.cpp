@@ -8,7 +8,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <boost/container/small_vector.hpp>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -94,11 +93,15 @@ class Worker {
 
   // From any thread: the strand was unparked, or is new here.
   void post(LightStrand& strand) {
+    WorkerBells bells;
+    post(strand, bells);
+  }
+  void post(LightStrand& strand, WorkerBells& bells) {
     LightStrand* head = inbox_.load(std::memory_order_relaxed);
     do {
       strand.next_in_inbox_ = head;
     } while (!inbox_.compare_exchange_weak(head, &strand));
-    if (asleep_.load() && asleep_.exchange(false)) eventfd_write(bell_, 1);
+    if (asleep_.load() && asleep_.exchange(false)) bells.add(bell_);
   }
 
   // The rest is for this worker's thread.
@@ -311,6 +314,10 @@ class Worker {
   std::atomic<std::size_t> load_ = 0;
 };
 
+WorkerBells::~WorkerBells() {
+  for (const int bell : bells_) eventfd_write(bell, 1);
+}
+
 Result<> LightStrand::start(std::size_t stack_bytes, std::function<void()> body) {
   static const bool has_rings = Uring::create(1, Uring::Use::kAnyThread) != nullptr;
   Worker* const home = has_rings ? Worker::least_loaded(false) : nullptr;
@@ -343,6 +350,7 @@ bool LightStrand::park(Instant deadline) {
 }
 
 void LightStrand::unpark() { worker_->post(*this); }
+void LightStrand::unpark(WorkerBells& bells) { worker_->post(*this, bells); }
 
 void LightStrand::give_way(Line line) {
   worker_->line_up(*this, line);

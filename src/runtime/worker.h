@@ -5,6 +5,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/container/small_vector.hpp>
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 #include <functional>
@@ -18,6 +19,20 @@ namespace tideline {
 
 class Worker;
 
+// The workers that were asleep when a task was posted to them. Destruction wakes them.
+class WorkerBells {
+ public:
+  WorkerBells() = default;
+  WorkerBells(const WorkerBells&) = delete;
+  WorkerBells& operator=(const WorkerBells&) = delete;
+  ~WorkerBells();
+
+  void add(int bell) { bells_.push_back(bell); }
+
+ private:
+  boost::container::small_vector<int, 32> bells_;
+};
+
 class LightStrand final : public Strand {
  public:
   // kUnsupported where there is no io_uring.
@@ -25,6 +40,7 @@ class LightStrand final : public Strand {
 
   bool park(Instant deadline) override;
   void unpark() override;
+  void unpark(WorkerBells& bells);
   void yield() override;
   [[nodiscard]] LightStrand* light() override { return this; }
 

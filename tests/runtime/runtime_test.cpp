@@ -84,6 +84,24 @@ TEST(Watermark, StopsAndCloses) {
   EXPECT_TRUE(mark.wait(Lsn(5)));
 }
 
+// Each side has its answer only once the other has been woken.
+TEST(WakeBatch, WakesAtItsEndOrBeforeItsTaskSleeps) {
+  constexpr std::uint64_t kRounds = 2000;
+  Watermark asked;
+  Watermark answered;
+  const std::jthread other([&] {
+    for (std::uint64_t round = 1; round <= kRounds && asked.wait(Lsn(round)); ++round) {
+      const WakeBatch wakes;
+      answered.raise(Lsn(round));
+    }
+  });
+  const WakeBatch wakes;
+  for (std::uint64_t round = 1; round <= kRounds; ++round) {
+    asked.raise(Lsn(round));
+    ASSERT_TRUE(answered.wait(Lsn(round)));
+  }
+}
+
 TEST(File, TransfersScatterAndReadZerosPastTheEnd) {
   const ScratchDir dir;
   const File file = must(File::open(dir.path() / "f", {.create = true, .direct = true}));
