@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "runtime/fault.h"
 
 namespace tideline {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 // Parts of the patience with a feeder, after which what it owes is fetched elsewhere too.
 constexpr int kHasteIfAwaited = 25;
 constexpr int kHasteOtherwise = 4;
-// Until then one conduit serves, so that no election waits behind the others' handshakes.
+// Until then there are no spare conduits, so that no election waits behind their handshakes.
 constexpr std::uint64_t kBusyBytesASecond = kMiB;
 constexpr int kLagsToBeLate = 3;
 constexpr int kForgiveness = 10;  // A relay may hold commits up for one part in so many of the time.
@@ -28,6 +29,7 @@ Intake::Intake(Assembler& assembler, Origin origin, const ReceiverOptions& optio
       options_(options),
       on_failure_(std::move(on_failure)),
       horizon_(std::move(horizon)),
+      stripes_by_need_(fault_point("stream.stripes_by_need").has_value()),
       primary_(source_named({})),
       written_(origin_.written),
       forward_stop_(stop, [this] { closing_.request_stop(); }) {}
@@ -54,6 +56,7 @@ void Intake::note(const stream::Tip& tip) {
   const Duration elapsed =
       std::min<Duration>(at - std::exchange(judged_at_, at), options_.feeder_patience / 2);
   clock_ += elapsed;
+  striping_.review(elapsed);
   for (auto& [name, source] : sources_)
     source.hindrance -= std::min(source.hindrance, elapsed / kForgiveness);
   const Duration lag = median_lag();
@@ -167,9 +170,10 @@ std::vector<Intake::Subscription> Intake::wanted_subscriptions() {
   std::vector<Subscription> wanted;
   if (subscribed_from_ == Lsn::max()) return wanted;
   const bool meshed = !route_->shares.empty();
-  const auto count = static_cast<std::uint32_t>(meshed  ? route_->shares.size()
-                                                : busy_ ? options_.conduits
-                                                        : 1);
+  const bool striped = stripes_by_need_ ? striping_.wanted() : busy_;
+  const auto count = static_cast<std::uint32_t>(meshed    ? route_->shares.size()
+                                                : striped ? options_.conduits
+                                                          : 1);
   for (std::uint32_t index = 0; index < count; ++index) {
     Source* source = &source_named(meshed ? route_->shares[index] : route_->feeder);
     if (source->resting()) source = &primary_;

@@ -18,6 +18,7 @@
 #include "replication/assembler.h"
 #include "replication/receiver.h"
 #include "replication/routes.h"
+#include "replication/striping.h"
 #include "runtime/backoff.h"
 #include "runtime/position_trail.h"
 #include "runtime/task.h"
@@ -126,6 +127,7 @@ class Intake {
   const ReceiverOptions& options_;
   const std::function<void(const Error&)> on_failure_;
   const std::function<Lsn()> horizon_;
+  const bool stripes_by_need_;  // Tests have little log, and stripe it all the same.
   std::atomic<bool> keeps_horizon_ = false;
   std::stop_source closing_;
 
@@ -143,8 +145,9 @@ class Intake {
       announced_;     // Of log that is still missing: how far, and when by clock_.
   Duration clock_{};  // Leaves out pauses of this process.
   Duration usual_lag_{};
+  Striping striping_;
   Duration saving_at_{};              // When by clock_ the primary last saved log, or had none to save.
-  bool busy_ = false;                 // The log has come fast enough to need several conduits.
+  bool busy_ = false;                 // The log has come fast enough to need spare conduits.
   Lsn subscribed_from_ = Lsn::max();  // That, while it catches up.
   Instant judged_at_ = now();
   Instant newest_answered_;  // When the newest claim that has been met was made.

@@ -143,6 +143,7 @@ Result<> Intake::receive_until(Lock& lock, Conduit& conduit, PeerConnection& con
     if (!delivered) on_failure_(delivered.error());
     lock.lock();
     conduit.delivering = false;
+    if (conduit.subscription) striping_.note_chunk(now() - connection.message_began());
     conduit.owed.from = end;
     TRY(Result<>(delivered));
   }

@@ -164,6 +164,7 @@ Result<Message> PeerConnection::read_message(ByteSpan& bulk, Instant deadline) {
 
 Result<Message> PeerConnection::receive_with_bulk(ByteSpan& bulk, Instant deadline) {
   if (unread_.empty()) unread_ = {inbox_.data(), TRY(stream_->read_some(inbox_, deadline))};
+  message_began_ = now();
   auto message = read_message(bulk, deadline);
   if (!message && message.error().code == ErrorCode::kTimeout) shutdown();  // Half a frame was read.
   if (message && message->type == kErrorMessage) return fail(decode_error(message->payload));

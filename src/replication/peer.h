@@ -86,6 +86,8 @@ class PeerConnection {
   void shutdown() { stream_->shutdown(); }
   // From any thread: whether a part of a long message has arrived since the last call.
   [[nodiscard]] bool stirred() { return stirred_.exchange(false, std::memory_order_relaxed); }
+  // For the receiver: when the first byte of the last message was read.
+  [[nodiscard]] Instant message_began() const { return message_began_; }
   // The authenticated name of the other end.
   [[nodiscard]] const std::string& peer_name() const { return peer_name_; }
   [[nodiscard]] Incarnation peer_incarnation() const { return peer_incarnation_; }
@@ -113,6 +115,7 @@ class PeerConnection {
   Mutex send_mutex_;
   Bytes inbox_ = Bytes(kKiB, '\0');  // Lets one system call fetch a whole small message.
   ByteView unread_;
+  Instant message_began_;
   std::atomic<bool> stirred_ = false;
 };
 

@@ -3,6 +3,7 @@
 #include "log/fixture.h"
 #include "replication/receiver.h"
 #include "replication/sender.h"
+#include "runtime/fault.h"
 
 namespace tideline {
 
@@ -16,6 +17,11 @@ inline std::unique_ptr<PeerServer> start_server(PeerIdentity self = member("n1")
 
 // No stall of the machine makes a standby seem lost or behind.
 inline SenderOptions patient_sender() { return {.silence_limit = 60s, .lag_limit = 10min}; }
+
+// While it lives, new streams go over all their conduits from a megabyte a second on.
+inline ArmedFault stripe_early() {
+  return {"stream.stripes_by_need", [] { return fail(ErrorCode::kIo, "overruled"); }};
+}
 
 struct Primary : LogNode {
   explicit Primary(SenderOptions sender_options = patient_sender(), PeerIdentity self = member("n1"))

@@ -5,6 +5,7 @@
 #include "replication/assembler.h"
 #include "replication/feed.h"
 #include "replication/fixture.h"
+#include "replication/striping.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
 
@@ -41,6 +42,7 @@ struct Tap {
       }
       const auto asked_for = TRY(stream::decode<stream::Subscribe>(request));
       const stream::Share share = asked_for.share;
+      shares = share.count;
       Lsn from = share.first_from(asked_for.from);
       while (TRY(answer({asked_for.timeline, from, share.stripe_end(from), 0})))
         from = share.first_from(share.stripe_end(from));
@@ -50,6 +52,7 @@ struct Tap {
   std::atomic<Mood> mood = Mood::kHonest;
   std::atomic<std::uint64_t> asked = 0;
   std::atomic<std::uint64_t> sent = 0;
+  std::atomic<std::uint32_t> shares = 0;  // Of the latest subscription.
   std::unique_ptr<PeerServer> unused = start_server();
   Feed feed;
   std::unique_ptr<PeerServer> server = start_server(member("tap"));
@@ -89,6 +92,7 @@ struct Relay : testing::Test {
   }
   std::uint64_t asked() const { return taps.at("a").asked + taps.at("b").asked; }
 
+  std::unique_ptr<const ArmedFault> striped{new ArmedFault(stripe_early())};
   std::mt19937_64 random{1};
   Primary primary;
   Standby a{"a"};
@@ -141,6 +145,43 @@ TEST_F(Relay, AStripeThatNeverComesIsAskedForAgain) {
   set_moods(Tap::Mood::kLosingOne);
   expect_c_gets(20 * kMiB);
   EXPECT_FALSE(c.receiver->failure());
+}
+
+TEST_F(Relay, TheLogIsStripedOnlyWhileOneConduitIsTooBusy) {
+  striped.reset();
+  start_c();
+  const auto comes_in_shares = [&](std::uint32_t count, std::size_t bytes) {
+    return eventually([&] {
+      (void)c.log->flushed().wait(primary.write_random(bytes, random), generously());
+      return taps.at("a").shares == count;
+    });
+  };
+  EXPECT_TRUE(comes_in_shares(1, kKiB));
+  {
+    const ArmedFault slow_intake("stream.threads_by_size", []() -> Result<> {
+      sleep_for(50ms);
+      return {};
+    });
+    EXPECT_TRUE(comes_in_shares(ReceiverOptions().conduits, kMiB));
+  }
+  EXPECT_TRUE(comes_in_shares(1, kKiB));
+  expect_c_gets(kMiB);
+}
+
+TEST(Striping, BeginsWithLittleTimeToSpareAndEndsAfterACalm) {
+  Striping striping;
+  const auto pass = [&](Duration time, int busy_percent) {
+    for (; time > Duration(); time -= 10ms) {
+      striping.note_chunk(busy_percent * 100us);
+      striping.review(10ms);
+    }
+    return striping.wanted();
+  };
+  EXPECT_FALSE(pass(10s, 60));
+  EXPECT_TRUE(pass(400ms, 90));
+  EXPECT_TRUE(pass(10s, 40));
+  EXPECT_TRUE(pass(1s, 10));
+  EXPECT_FALSE(pass(2s, 10));
 }
 
 TEST_F(Relay, DamageFromAFeederIsRefusedAndReplacedByThePrimary) {

@@ -206,6 +206,7 @@ TEST(Stream, TheInheritedTailIsSavedOnlyBehindTheNewTimelinesFirstRecord) {
 }
 
 TEST(Stream, StandbysEndByteForByteEqualThroughRestarts) {
+  const ArmedFault striped = stripe_early();
   Primary primary;
   Standby standby("n2");
   std::mt19937_64 random(4);

@@ -69,8 +69,9 @@ Faults::Faults(Shard& shard) : shard_(shard) {
   const Duration spell = dice().one_in(3) ? Duration::max() : dice().spread(300ms, 20s);
   // Nor is so little worth packing, or sharing among threads, so half of the runs force each of those.
   std::set<std::string_view> overruled;
-  for (const char* point : {"pages.share_by_cost", "pages.patches_by_size", "stream.threads_by_size",
-                            "replay.reader_deals", "resync.has_room", "leap.by_size", "gap.edits_by_size"}) {
+  for (const char* point :
+       {"pages.share_by_cost", "pages.patches_by_size", "stream.threads_by_size", "replay.reader_deals",
+        "resync.has_room", "leap.by_size", "gap.edits_by_size", "stream.stripes_by_need"}) {
     if (dice().one_in(2)) overruled.insert(point);
   }
   world().at_fault_point = [this, spell, overruled](std::string_view point) -> Result<> {
