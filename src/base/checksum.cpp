@@ -49,6 +49,8 @@ std::uint32_t crc32c(ByteView bytes, std::uint32_t previous) {
 Bytes Format::seal(ByteView payload) const {
   CHECK(magic.size() == 8);
   Bytes sealed;
+  sealed.reserve(magic.size() + sizeof version + sizeof(std::uint64_t) + payload.size() +
+                 sizeof(std::uint32_t));
   Encoder out(sealed);
   out.put_raw(magic).put(version).put<std::uint64_t>(payload.size()).put_raw(payload);
   out.put(crc32c(sealed));

@@ -39,6 +39,7 @@ Result<> Applier::apply(std::span<const LoggedEdit> edits) {
       frame != nullptr ? warm_runs(frame->page, logged.edit) : absent.push_back(logged.edit.page);
     }
     parts_.pending.warm({absent.data(), absent.size()});
+    parts_.stubs.warm({absent.data(), absent.size()});
     for (const LoggedEdit& logged : group) {
       if (logged.edit.clears) {
         TRY(start_page(logged, has_room));

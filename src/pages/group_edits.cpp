@@ -5,6 +5,12 @@
 #include "base/cache_lines.h"
 
 namespace tideline {
+namespace {
+
+constexpr std::size_t kUsualEntryBytes = 2 * kCacheLineBytes;
+constexpr std::size_t kMostWarmedBytes = 2 * kKiB;  // The processor foresees the rest.
+
+}  // namespace
 
 template <class Visit>
 bool GroupEdits::walk(ByteView entries, std::uint32_t group, Visit visit) {
@@ -85,7 +91,6 @@ void GroupEdits::append(const Edit& edit, Lsn position) {
 }
 
 std::uint32_t GroupEdits::warm_entry(PageId page, std::uint32_t link) const {
-  constexpr std::size_t kUsualBytes = 2 * kCacheLineBytes;
   if (link == 0) {
     link = last_[slot_of(page)];
   } else {
@@ -93,8 +98,14 @@ std::uint32_t GroupEdits::warm_entry(PageId page, std::uint32_t link) const {
     const auto back = static_cast<std::uint32_t>(in.get_varint());
     link = back == 0 ? 0 : link - back;
   }
-  if (link != 0) warm_lines(view_of(entries_).substr(link - 1, kUsualBytes));
+  if (link != 0) warm_lines(view_of(entries_).substr(link - 1, kUsualEntryBytes));
   return link;
+}
+
+void GroupEdits::warm_end() const {
+  const std::size_t room = entries_.capacity() - entries_.size();
+  warm_lines(room < kUsualEntryBytes ? view_of(entries_).substr(0, kMostWarmedBytes)
+                                     : ByteView(entries_.data() + entries_.size(), kUsualEntryBytes));
 }
 
 bool GroupEdits::append_all(ByteView entries) {

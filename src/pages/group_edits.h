@@ -102,7 +102,8 @@ class GroupEdits {
   // Starts loading an entry of the page: the newest if `link` is 0, and else the one before that link's.
   // Gives its link, or 0 if there is none.
   [[nodiscard]] std::uint32_t warm_entry(PageId page, std::uint32_t link) const;
-  void warm_end() const { __builtin_prefetch(entries_.data() + entries_.size(), 1); }
+  // What the next append() writes. If that is going to move the entries, it reads them all.
+  void warm_end() const;
 
  private:
   static constexpr std::size_t kOverheadBytes = 56;  // The allocator's, and a slot in a table.

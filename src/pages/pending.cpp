@@ -5,13 +5,12 @@
 #include <shared_mutex>
 
 #include "pages/body_check.h"
+#include "pages/glance.h"
 #include "pages/patch_reader.h"
 #include "runtime/task.h"
 
 namespace tideline {
 namespace {
-
-constexpr std::size_t kGlancedAtOnce = 16;
 
 // So many groups are weighed for one choice, so that neither its time nor its memory grows with the data.
 constexpr std::size_t kMostWeighedGroups = 16'384;
@@ -21,6 +20,12 @@ constexpr Duration kLongestMergerRest = 1s;
 struct ShelvedRuns {
   Bytes bytes;
 };
+
+boost::container::small_vector<PageId, 64> pages_in(std::span<Frame* const> frames) {
+  boost::container::small_vector<PageId, 64> pages;
+  for (const Frame* frame : frames) pages.push_back(frame->id);
+  return pages;
+}
 
 // Of reading and writing these pages of a group; see EditBudget::Merge.
 std::uint32_t cost_of_merging(GroupPages pages) {
@@ -191,45 +196,33 @@ std::vector<PageId> PendingEdits::pages_past(Lsn position) const {
   return pages;
 }
 
-void PendingEdits::warm(std::span<const PageId> pages) const {
-  for (const PageId page : pages) __builtin_prefetch(&stripes_[class_of(group_of(page))], 1);
-  for (const PageId page : pages) {
-    const Stripe& stripe = stripes_[class_of(group_of(page))];
-    const std::shared_lock lock(stripe.latch);
-    if (const auto found = stripe.groups.find(group_of(page)); found != stripe.groups.end())
-      GroupEdits::warm(found->second.get());
-  }
-}
-
 template <class Visit>
-void PendingEdits::glance_at_groups(std::span<Frame* const> frames, Visit visit) const {
+void PendingEdits::glance_at_groups(std::span<const PageId> pages, Visit visit) const {
   const auto stripe_for = [this](PageId page) -> const Stripe& { return stripes_[class_of(group_of(page))]; };
-  for (const Frame* frame : frames) __builtin_prefetch(&stripe_for(frame->id), 1);
-  while (!frames.empty()) {
-    boost::container::static_vector<std::shared_lock<Latch>, kGlancedAtOnce> locks;
+  const auto latch_for = [&](PageId page) -> Latch& { return stripe_for(page).latch; };
+  glance_at(pages, latch_for, [&](std::span<const PageId> latched) {
     boost::container::static_vector<Found, kGlancedAtOnce> all;
-    for (; !frames.empty() && all.size() < kGlancedAtOnce; frames = frames.subspan(1)) {
-      const PageId page = frames.front()->id;
-      std::shared_lock lock(stripe_for(page).latch, std::try_to_lock);
-      if (!lock) continue;
-      locks.push_back(std::move(lock));
-      all.push_back({page, nullptr});
-    }
-    std::size_t count = 0;
-    for (const Found one : all) {
-      const Groups& groups = stripe_for(one.page).groups;
-      const auto found = groups.find(group_of(one.page));
+    for (const PageId page : latched) {
+      const Groups& groups = stripe_for(page).groups;
+      const auto found = groups.find(group_of(page));
       if (found == groups.end()) continue;
       GroupEdits::warm(found->second.get());
-      all[count++] = {one.page, found->second.get()};
+      all.push_back({page, found->second.get()});
     }
-    visit(std::span<const Found>(all.data(), count));
-  }
+    visit(std::span<const Found>(all.data(), all.size()));
+  });
+}
+
+void PendingEdits::warm(std::span<const PageId> pages) const {
+  glance_at_groups(pages, [](std::span<const Found> all) {
+    for (const Found one : all) one.group->warm_end();
+  });
 }
 
 void PendingEdits::warm_for_loading(std::span<Frame* const> frames) const {
   if (frames.size() < 2) return;
-  glance_at_groups(frames, [](std::span<const Found> all) {
+  const auto pages = pages_in(frames);
+  glance_at_groups({pages.data(), pages.size()}, [](std::span<const Found> all) {
     std::array<std::uint32_t, kGlancedAtOnce> links{};
     // The longest chain gains nothing once it is alone.
     for (std::size_t step = 0, going = all.size(); going > 1; ++step) {
@@ -247,9 +240,8 @@ void PendingEdits::warm_for_shelving(std::span<Frame* const> frames) const {
     warm_line(&frame->changed);
     warm_line(frame->page);
   }
-  glance_at_groups(frames, [](std::span<const Found> all) {
-    for (const Found one : all) one.group->warm_end();
-  });
+  const auto pages = pages_in(frames);
+  warm({pages.data(), pages.size()});
   for (Frame* frame : frames) {
     const std::shared_lock latch(frame->latch, std::try_to_lock);
     if (latch && frame->changed.bytes() <= EditBudget::kMostEvictedBytes)

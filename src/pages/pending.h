@@ -175,10 +175,9 @@ class PendingEdits {
     PageId page;
     const GroupEdits* group;
   };
-  // Calls `visit` with the groups of a few frames at a time, latched. It waits for no latch, and so may leave
-  // some out.
+  // As glance_at(), with the groups of those pages.
   template <class Visit>
-  void glance_at_groups(std::span<Frame* const> frames, Visit visit) const;
+  void glance_at_groups(std::span<const PageId> pages, Visit visit) const;
   void account(std::size_t before, std::size_t after);
   void count_inflow(Stripe& stripe);
   void wake_merger();

@@ -3,6 +3,9 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "base/cache_lines.h"
+#include "pages/glance.h"
+
 namespace tideline {
 namespace {
 
@@ -42,6 +45,32 @@ std::size_t StubStore::get(PageId page, ByteSpan into) const {
   return size;
 }
 
+void StubStore::warm(std::span<const PageId> pages) const {
+  if (empty()) return;
+  boost::container::small_vector<PageId, 32> wanted;
+  for (const PageId page : pages) {
+    if (wants(page)) wanted.push_back(page);
+  }
+  const auto stripe_for = [this](PageId page) -> const Stripe& {
+    return stripes_[stripe_of(group_of(page))];
+  };
+  const auto latch_for = [&](PageId page) -> Latch& { return stripe_for(page).latch; };
+  glance_at({wanted.data(), wanted.size()}, latch_for, [&](std::span<const PageId> latched) {
+    boost::container::static_vector<std::pair<const Group*, std::size_t>, kGlancedAtOnce> places;
+    for (const PageId page : latched) {
+      const auto& groups = stripe_for(page).groups;
+      const auto found = groups.find(group_of(page));
+      if (found == groups.end()) continue;
+      warm_lines({reinterpret_cast<const char*>(&found->second), sizeof(Group)});
+      places.emplace_back(&found->second, GroupEdits::slot_of(page));
+    }
+    for (const auto& [group, slot] : places) {
+      const std::size_t start = group->starts[slot];
+      warm_lines(view_of(group->bytes).substr(start, group->starts[slot + 1] - start));
+    }
+  });
+}
+
 void StubStore::put(PageId page, ByteView string) {
   const std::size_t index = stripe_of(group_of(page));
   Stripe& stripe = stripes_[index];
@@ -68,7 +97,7 @@ void StubStore::put(PageId page, ByteView string) {
     if (had == 0) ++count_;
     if (string.empty()) --count_;
   }
-  std::ranges::copy(string, group.bytes.data() + start);
+  store_raw(group.bytes.data() + start, string);
   if (group.bytes.empty()) stripe.groups.erase(found);
 }
 

@@ -33,6 +33,8 @@ class StubStore {
 
   // Copies the string to the start of `into`, and gives its size. Zero if there is none.
   [[nodiscard]] std::size_t get(PageId page, ByteSpan into) const;
+  // Starts loading, into the processor's cache, what get() needs for those of these pages that are wanted.
+  void warm(std::span<const PageId> pages) const;
   // An empty string erases.
   void put(PageId page, ByteView string);
   // Hears of each page that leaves its frame. It may free many strings, so hold no latch that others need.

@@ -60,6 +60,8 @@ class Stubs {
   void note_replayed(const Edit& edit) {
     if (rules_ != nullptr && rules_->calls_for_stub(edit)) want(edit.page);
   }
+  // For pages whose edits are about to be followed.
+  void warm(std::span<const PageId> pages) const { store_.warm(pages); }
   // Replay has left this edit pending, and still holds the page's slot. Gives whether its stub took it.
   bool follow(const Edit& edit, Lsn position);
   void drop(PageId page);
