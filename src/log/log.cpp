@@ -19,7 +19,7 @@
 namespace tideline {
 namespace {
 
-// Page edits alone wait this long, or for this much company, for a commit to share a flush with.
+// Log that nobody waits for is flushed after this long, or once it has this much company.
 constexpr Duration kLazyFlushDelay = 1ms;
 constexpr std::uint64_t kLazyFlushBytes = 512 * kKiB;
 // So much may be shipped without waiting for the flush that is under way.
@@ -95,9 +95,9 @@ class SegmentedLog final : public Log {
         segments_(std::move(segments)),
         ring_(options.buffer_bytes),
         written_(end),
-        flushed_(end),
+        flushed_(end, std::bind_front(&SegmentedLog::hurry, this)),
         note_flush_(options.note_flush),
-        saved_(control.state().redo),
+        saved_(control.state().redo, std::bind_front(&SegmentedLog::hurry, this)),
         keeper_(control, *segments_, flushed_, options),
         once_flushed_(reach_under(control.state().history, found)) {}
   ~SegmentedLog() override { control_.kept().set_recent_log(nullptr); }
@@ -144,7 +144,8 @@ class SegmentedLog final : public Log {
   using Log::fill;
   void fill(Reservation place, RecordKind kind, ByteView payload, const EditWriter& write_edits) override {
     ring_.fill(place, timeline_, kind, payload, write_edits);
-    if (place.start.offset() / kShippingBytes != place.end.offset() / kShippingBytes)
+    if (place.start.offset() / kShippingBytes != place.end.offset() / kShippingBytes &&
+        place.end >= written_.get() + kShippingBytes)
       written_.raise(ring_.follow_links());
   }
 
@@ -407,6 +408,16 @@ class SegmentedLog final : public Log {
     flushed_.reset(end);
     written_.reset(end);
     disk_.forget();
+  }
+
+  // A pipeline's commits are awaited only at its end, so they share one flush. Unless one is under way, the
+  // waiter also starts the shipping, which then need not wait for the flusher to wake.
+  void hurry(Lsn awaited) {
+    if (awaited > end() || awaited <= std::max(ring_.urgent(), flushed_.get())) return;
+    const WakeBatch wakes;
+    ring_.urge(awaited);
+    const std::unique_lock lock(flush_mutex_, std::try_to_lock);  // A cut replaces the links.
+    if (lock && written_.get() == flushed_.get()) written_.raise(ring_.follow_links());
   }
 
   Result<> await_flush(Lsn position) const {

@@ -169,7 +169,8 @@ class Log : public LogSource {
   // The end of the last reservation.
   [[nodiscard]] virtual Lsn end() const = 0;
   // Filled without gaps up to here; read() reaches this far. It rises when a flush begins, which is at once
-  // for a commit and within a millisecond or so for page edits alone, and in between with each 128 KiB.
+  // if somebody waits for flushed() or saved() and else within a millisecond or so, and in between with every
+  // 128 to 256 KiB.
   [[nodiscard]] virtual const Watermark& written() const = 0;
   [[nodiscard]] virtual const Watermark& flushed() const = 0;
   // Durable on a primary and a synchronous standby. Whoever learns that raises it, never past flushed.

@@ -122,16 +122,18 @@ void LogRing::fill(Reservation place, Timeline timeline, RecordKind kind, ByteVi
   while (!slot_is_free(filled_.load()) && !slot_is_free(follow_links().offset())) sleep_for(50us);
   link_from(start).store(place.end.offset());
 
-  const bool urgent = kind != RecordKind::kPages;
-  if (urgent) raise(urgent_, place.end.offset());
-  wake(urgent);
+  wake(false);
+}
+
+void LogRing::urge(Lsn position) {
+  raise(urgent_, position.offset());
+  wake(true);
 }
 
 void LogRing::extend(std::size_t bytes) {
   const Reservation place = reserve(bytes);
   raise(filled_, place.end.offset());
-  raise(urgent_, place.end.offset());
-  wake(true);
+  urge(place.end);
 }
 
 Lsn LogRing::follow_links() {

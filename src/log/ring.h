@@ -34,6 +34,8 @@ class LogRing {
   void await_room(Lsn until);
   void copy_in(Lsn at, ByteView bytes);
   void extend(std::size_t bytes);
+  // Somebody waits for the log up to there.
+  void urge(Lsn position);
   [[nodiscard]] Lsn end() const { return Lsn(end_.load()); }
   [[nodiscard]] Lsn room() const { return room_.get(); }
   [[nodiscard]] std::uint64_t size() const { return bytes_.size(); }

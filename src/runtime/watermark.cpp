@@ -58,6 +58,7 @@ void Watermark::wake_satisfied() const {
 
 bool Watermark::wait(Lsn target, Instant deadline, const std::stop_token& stop) const {
   if (get() >= target) return true;
+  if (hurry_) hurry_(target);
   Waiter self{.target = target};
   {
     const std::lock_guard lock(mutex_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <stop_token>
 #include <vector>
@@ -15,7 +16,9 @@ namespace tideline {
 // satisfies. Thread-safe.
 class Watermark {
  public:
-  explicit Watermark(Lsn start = {}) : value_(start) {}
+  // `hurry` hears of each target that is not reached yet, on the task that is about to wait for it.
+  explicit Watermark(Lsn start = {}, std::function<void(Lsn)> hurry = {})
+      : value_(start), hurry_(std::move(hurry)) {}
 
   [[nodiscard]] Lsn get() const { return value_.load(); }
   void raise(Lsn to);
@@ -39,6 +42,7 @@ class Watermark {
   std::atomic<Lsn> value_;
   std::atomic<bool> closed_ = false;
   mutable std::atomic<Lsn> lowest_awaited_ = Lsn::max();
+  const std::function<void(Lsn)> hurry_;
   mutable Mutex mutex_;
   mutable std::vector<Waiter*> waiters_;  // Guarded by mutex_.
 };
