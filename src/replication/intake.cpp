@@ -11,7 +11,7 @@ namespace {
 // Parts of the patience with a feeder, after which what it owes is fetched elsewhere too.
 constexpr int kHasteIfAwaited = 25;
 constexpr int kHasteOtherwise = 4;
-// Until then there are no spare conduits, so that no election waits behind their handshakes.
+// Until then one conduit serves, so that no election waits behind the others' handshakes.
 constexpr std::uint64_t kBusyBytesASecond = kMiB;
 constexpr int kLagsToBeLate = 3;
 constexpr int kForgiveness = 10;  // A relay may hold commits up for one part in so many of the time.
@@ -56,7 +56,6 @@ void Intake::note(const stream::Tip& tip) {
   const Duration elapsed =
       std::min<Duration>(at - std::exchange(judged_at_, at), options_.feeder_patience / 2);
   clock_ += elapsed;
-  striping_.review(elapsed);
   for (auto& [name, source] : sources_)
     source.hindrance -= std::min(source.hindrance, elapsed / kForgiveness);
   const Duration lag = median_lag();
@@ -68,6 +67,7 @@ void Intake::note(const stream::Tip& tip) {
   if (tip.written > written_ || announced_.empty()) announced_.emplace_back(tip.written, clock_);
   const Lsn needed_from = subscribed_from_ == Lsn::max() ? tip.written : assembler_.next();
   while (!announced_.empty() && announced_.front().first <= needed_from) announced_.pop_front();
+  striping_.review(elapsed, announced_.empty() ? Duration() : clock_ - announced_.front().second);
   written_ = std::max(written_, tip.written);
   if (tip.saved > saved_ || tip.saved >= tip.written) saving_at_ = clock_;
   saved_ = tip.saved;
@@ -170,7 +170,7 @@ std::vector<Intake::Subscription> Intake::wanted_subscriptions() {
   std::vector<Subscription> wanted;
   if (subscribed_from_ == Lsn::max()) return wanted;
   const bool meshed = !route_->shares.empty();
-  const bool striped = stripes_by_need_ ? striping_.wanted() : busy_;
+  const bool striped = busy_ && (striping_.wanted() || !stripes_by_need_);
   const auto count = static_cast<std::uint32_t>(meshed    ? route_->shares.size()
                                                 : striped ? options_.conduits
                                                           : 1);

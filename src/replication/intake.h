@@ -147,7 +147,7 @@ class Intake {
   Duration usual_lag_{};
   Striping striping_;
   Duration saving_at_{};              // When by clock_ the primary last saved log, or had none to save.
-  bool busy_ = false;                 // The log has come fast enough to need spare conduits.
+  bool busy_ = false;                 // The log has come fast enough that it may need several conduits.
   Lsn subscribed_from_ = Lsn::max();  // That, while it catches up.
   Instant judged_at_ = now();
   Instant newest_answered_;  // When the newest claim that has been met was made.

@@ -15,7 +15,13 @@ class Striping {
   // A subscription took this long over a chunk, from its first byte until the log had it.
   void note_chunk(Duration taken) { occupied_ += taken; }
 
-  void review(Duration elapsed) {
+  // `lag` is for how long the first missing byte has been written. On a slow link one chunk outlasts a calm,
+  // and each change of conduits makes it carry log twice.
+  void review(Duration elapsed, Duration lag) {
+    if (lag > kLongestLag) {
+      wanted_ = true;
+      calm_ = {};
+    }
     if ((watched_ += elapsed) < kReviewGap) return;
     const Duration watched = std::exchange(watched_, {});
     const Duration occupied = std::exchange(occupied_, {});
@@ -27,6 +33,7 @@ class Striping {
 
  private:
   static constexpr Duration kReviewGap = 200ms;  // Well before a primary gives the tree up for a mesh.
+  static constexpr Duration kLongestLag = 100ms;
   static constexpr Duration kCalmToEnd = 2s;
 
   Duration watched_{};

@@ -162,7 +162,7 @@ TEST_F(Relay, TheLogIsStripedOnlyWhileOneConduitIsTooBusy) {
       sleep_for(50ms);
       return {};
     });
-    EXPECT_TRUE(comes_in_shares(ReceiverOptions().conduits, kMiB));
+    EXPECT_TRUE(comes_in_shares(ReceiverOptions().conduits, 4 * kMiB));
   }
   EXPECT_TRUE(comes_in_shares(1, kKiB));
   expect_c_gets(kMiB);
@@ -170,10 +170,10 @@ TEST_F(Relay, TheLogIsStripedOnlyWhileOneConduitIsTooBusy) {
 
 TEST(Striping, BeginsWithLittleTimeToSpareAndEndsAfterACalm) {
   Striping striping;
-  const auto pass = [&](Duration time, int busy_percent) {
+  const auto pass = [&](Duration time, int busy_percent, Duration lag = {}) {
     for (; time > Duration(); time -= 10ms) {
       striping.note_chunk(busy_percent * 100us);
-      striping.review(10ms);
+      striping.review(10ms, lag);
     }
     return striping.wanted();
   };
@@ -182,6 +182,7 @@ TEST(Striping, BeginsWithLittleTimeToSpareAndEndsAfterACalm) {
   EXPECT_TRUE(pass(10s, 40));
   EXPECT_TRUE(pass(1s, 10));
   EXPECT_FALSE(pass(2s, 10));
+  EXPECT_TRUE(pass(10s, 0, 1s)) << "no chunk ends on a slow link";
 }
 
 TEST_F(Relay, DamageFromAFeederIsRefusedAndReplacedByThePrimary) {
