@@ -132,6 +132,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Workers and cores](workers-and-cores.md) | To gather sessions on few workers; against pinning and the kernel's knobs |
 | [What workers share](shared-between-workers.md) | The primary's profile on 32 cores, and each shared line's cost |
 | [What limits the top rate](what-limits-the-top-rate.md) | That the memory rig waits for its standbys; sending from the ring; cheaper runs |
+| [Flushes that somebody waits for](awaited-flushes.md) | One flush for a pipeline, and one conduit while that suffices; that priorities shorten commits and gain no rate |
 | [Carrying the body check](carrying-the-body-check.md) | To take a page's check from its last edit, and not hash the page again |
 | [Logins in turn](logins-in-turn.md) | A queue for TLS handshakes, and when a deserted session ends |
 | [Transfers on a tmpfs](copies-on-tmpfs.md) | To copy on the calling thread |
