@@ -43,3 +43,23 @@ So the design stayed, and the code was carried over piece by piece, without its 
 - **A payment with its receipt in the same row was listed without its amount.** The list knew no large values, and the old tests had none. It now reads them from the pages that the lost log filled.
 - **A rewind could build on a blank page.** A backup leaves free pages out, and the node replays from its own redo pointer, which may be older than that backup. This was found by reading.
   The first rule refused any blank page then, and 4 of 50 seeds filled anew without need. Now only a page counts that replay or a patch edits without clearing it first.
+
+With its rule taken out, the tests of the first, second, third and fifth rule fail. **Those of the sixth and the eighth still pass,** so they do not yet reach their cases. The others were not tried in that way.
+
+## Figures
+
+`bench/sites.py --workload receipts`, on 100,000 accounts, with two nodes and a MinIO at each site, 40 ms apart, all in memory. The 32 cores had a load of 90 to 200 from other work. One run at each rate.
+
+| Payments a second | 3,000 | 8,000 | Target |
+|---|--:|--:|---|
+| The follower's lag, median and worst | 0.62, 0.86 s over 8 s | 0.61, 1.24 s over 60 s | 2 s at 40,000 |
+| From `promote` to a write | 4.31 s | 4.29 s | 5 s |
+| The old site's return, all by rewind | 13 s, after 3 s away | **41 s**, after 60 s away | 30 s |
+| Acknowledged payments that the new site lacked; of those, not listed with their amounts | 765; 0 | 2,029; 0 | 0 unlisted |
+| The pause in a planned move | **1.9 s** | **2.0 s** | 1 s |
+
+Three pairs of flat-out runs of 2 s gave 7,500, 9,600 and 8,900 a second with the follower paused, and 7,000, 10,900 and 10,100 with it running. The primary took 161 to 173 µs for a payment, and 150 to 167. That noise hides a cost of 2%.
+
+Between the two runs, the old primary began to connect for its answer beside its drain, and the follower to look every 10 ms. The runs differ in rate and in how they timed the pause, so they show no gain from that. Neither the pause nor the return was traced.
+
+`bench/many_shards.py --shards 40`, beside the same load: the outages had a median of 3.3 s and a worst of **8.1 s**, against a target of 3 s. No shard lost a commit. The torture run has no promotions yet.
