@@ -81,15 +81,27 @@ def test_lost_sync_standbys_are_replaced_without_a_failover(five):
     assert not payments.in_doubt and five.status()["timeline"] == 1
 
 
-def test_an_election_waits_for_a_node_that_may_hold_saved_writes(five):
+def test_an_election_waits_for_a_node_that_may_hold_saved_writes(five, run_dir):
     needed, other = sync_set(five)
     five.sql("INSERT INTO payments VALUES (1, 5)")
     five.signal("n1", signal.SIGSTOP)
     five.kill(needed, "n1")
     eventually("it says for whom", lambda: f"log of {needed}" in reason(five, other))
+    shutil.rmtree(run_dir)  # As a reboot does.
     five.run("cluster", "start", needed)
-    eventually("a restarted node is not enough", lambda: "log of n1" in reason(five, other))
+    eventually("a rebooted node is not enough", lambda: "log of n1" in reason(five, other))
     five.run("cluster", "start", "n1")
+    five.primary()
+    assert five.sql("SELECT id FROM payments") == [(1,)]
+
+
+@pytest.mark.parametrize("returns", ["primary", "standby"])
+def test_either_crashed_saver_will_do_if_its_machine_ran_on(memory_dir, five, returns):
+    standby, _ = sync_set(five)
+    five.sql("INSERT INTO payments VALUES (1, 5)")
+    five.signal("n1", signal.SIGSTOP)
+    five.kill(standby, "n1")
+    five.run("cluster", "start", "n1" if returns == "primary" else standby)
     five.primary()
     assert five.sql("SELECT id FROM payments") == [(1,)]
 
