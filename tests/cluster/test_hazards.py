@@ -10,7 +10,7 @@ def test_each_hazard_is_excluded_or_names_tests_that_exist():
     tests = {".".join(name) for name in re.findall(r"^TEST\w*\((\w+),\s+(\w+)\)", sources, re.M)}
     tests |= set(re.findall(r"^def (test_\w+)", sources, re.M))
     rows = re.findall(r"^\| H\d+ \|.*\|(.*)\|(.*)\|$", (ROOT / "docs/internals/hazards.md").read_text(), re.M)
-    assert len(rows) == 39
+    assert len(rows) == 40
     for defence, named in rows:
         names = set(re.findall(r"`(.+?)`", named))
         assert names <= tests if names else defence.startswith(" Excluded")
