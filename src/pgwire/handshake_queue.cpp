@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "runtime/workers.h"
+
 namespace tideline::pgwire {
 namespace {
 
@@ -16,7 +18,7 @@ constexpr Duration kLongestTurn = 2ms;
 void HandshakeQueue::await_turn() {
   const Turn turn;
   MutexLock lock(mutex_);
-  const std::optional<Turn> previous = std::exchange(newest_, turn);
+  const std::optional<Turn> previous = std::exchange(newest_[worker_number()], turn);
   lock.unlock();
   if (previous) {
     (void)previous->began.get();

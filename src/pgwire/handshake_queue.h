@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "runtime/promise.h"
@@ -8,7 +9,7 @@
 
 namespace tideline::pgwire {
 
-// Lets TLS handshakes begin in the order in which they came. One takes as long as dozens of payments, and
+// Lets TLS handshakes begin in the order in which they came to a worker. One takes as long as dozens of payments, and
 // after a failover thousands come at once. Side by side they would all end late, and stop those who pay.
 // Thread-safe.
 class HandshakeQueue {
@@ -29,7 +30,8 @@ class HandshakeQueue {
 
   const std::function<void()> await_worker_;
   Mutex mutex_;
-  std::optional<Turn> newest_ GUARDED_BY(mutex_);
+  // For each worker, since in a common line all would stand still while the next one's worker computes.
+  std::map<std::size_t, std::optional<Turn>> newest_ GUARDED_BY(mutex_);
 };
 
 }  // namespace tideline::pgwire
