@@ -1,6 +1,5 @@
 #include "gateway/node_link.h"
 
-#include "pgwire/polling.h"
 #include "pgwire/requests.h"
 #include "runtime/task.h"
 #include "sql/error.h"
@@ -13,14 +12,6 @@ constexpr std::size_t kFirstBufferBytes = 16 * kKiB;
 constexpr Duration kConnectTime = 500ms;
 
 }  // namespace
-
-Result<std::size_t> read_soon(Stream& stream, ByteSpan into, Instant deadline, Spinner* spinner) {
-  if (spinner != nullptr) {
-    auto got = pgwire::poll_for_input(*spinner, [&] { return stream.read_some(into, Instant()); });
-    if (got || got.error().code != ErrorCode::kTimeout) return got;
-  }
-  return stream.read_some(into, deadline);
-}
 
 std::string_view error_field(ByteView body, char code) {
   pgwire::Fields in(body);
@@ -74,7 +65,7 @@ Result<> NodeLink::greet(const TlsContext* tls, const pgwire::Hello& hello, Inst
   return stream_->write_parts(parts, deadline);
 }
 
-Result<> NodeLink::fill(std::uint64_t size, Instant deadline, Spinner* spinner) {
+Result<> NodeLink::fill(std::uint64_t size, Instant deadline) {
   if (end_ - begin_ >= size) return {};
   if (size > capacity_ || (capacity_ > kFreeBufferBytes && size <= kFreeBufferBytes)) {
     const std::uint64_t capacity =
@@ -90,13 +81,13 @@ Result<> NodeLink::fill(std::uint64_t size, Instant deadline, Spinner* spinner) 
   end_ -= std::exchange(begin_, 0);
   while (end_ < size) {
     if (size > kFreeBufferBytes) yield_task();  // A fast node never makes this read wait.
-    end_ += TRY(read_soon(*stream_, {buffer_.get() + end_, capacity_ - end_}, deadline, spinner));
+    end_ += TRY(stream_->read_some({buffer_.get() + end_, capacity_ - end_}, deadline));
   }
   return {};
 }
 
-Result<Frame> NodeLink::read(Instant deadline, Spinner* spinner) {
-  TRY(fill(sizeof(pgwire::FrameHead), deadline, spinner));
+Result<Frame> NodeLink::read(Instant deadline) {
+  TRY(fill(sizeof(pgwire::FrameHead), deadline));
   const auto head = load<pgwire::FrameHead>(buffer_.get() + begin_);
   if (head.body_bytes > 1024 * kGiB) return fail(malformed_message());
   TRY(fill(sizeof head + head.change_bytes + head.body_bytes, deadline));

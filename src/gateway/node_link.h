@@ -3,7 +3,6 @@
 
 #include "gateway/charge.h"
 #include "pgwire/frames.h"
-#include "runtime/spinner.h"
 
 namespace tideline::gateway {
 
@@ -25,14 +24,14 @@ class NodeLink {
   // With a `pass`, it shows no certificate. kUnsupported from a node of 0.6.
   [[nodiscard]] Result<> greet(const TlsContext* tls, const pgwire::Hello& hello, Instant deadline,
                                ByteView state = {}, ByteView pass = {});
-  // kTooLarge if the gateway has no memory for it. With a `spinner`, it polls first.
-  [[nodiscard]] Result<Frame> read(Instant deadline, Spinner* spinner = nullptr);
+  // kTooLarge if the gateway has no memory for it.
+  [[nodiscard]] Result<Frame> read(Instant deadline);
 
   [[nodiscard]] Stream& stream() const { return *stream_; }
   [[nodiscard]] const Address& node() const { return node_; }
 
  private:
-  [[nodiscard]] Result<> fill(std::uint64_t size, Instant deadline, Spinner* spinner = nullptr);
+  [[nodiscard]] Result<> fill(std::uint64_t size, Instant deadline);
   [[nodiscard]] Error read_refusal(Instant deadline);
 
   const Address node_;
@@ -44,9 +43,6 @@ class NodeLink {
   std::size_t end_ = 0;
 };
 
-// As Stream::read_some(), but with a `spinner` it polls first.
-[[nodiscard]] Result<std::size_t> read_soon(Stream& stream, ByteSpan into, Instant deadline,
-                                            Spinner* spinner);
 // The field of that code in the body of an ErrorResponse.
 [[nodiscard]] std::string_view error_field(ByteView body, char code);
 // An opening packet that holds only a code.

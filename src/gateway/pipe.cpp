@@ -22,8 +22,6 @@ constexpr Duration kQuietBeforeClosing = 200ms;
 // A node forgets a cancel that comes before its request. So after a move it is repeated until the answer.
 constexpr Duration kCancelInterval = 50ms;
 constexpr Duration kCancelTime = 2s;
-// Polling for slower answers, such as those of commits, would cost more than passing them on.
-constexpr Duration kQuickAnswer = 150us;
 
 sql::Diagnostic shutting_down() {
   return pgwire::fatal(sql::sqlstate::kAdminShutdown, "terminating connection: the gateway is shutting down",
@@ -198,8 +196,8 @@ Result<Pipe::End> Pipe::converse(NodeLink& link, ByteView pass) {
   const Instant deadline = now() + 2 * commons_.options.login_timeout;
   const bool resumes = has_begun_;
   TRY(greet(link, pass, deadline));
-  for (Spinner spinner;;) {
-    const Frame frame = TRY(link.read(is_welcome_ ? kNever : deadline, is_quick_ ? &spinner : nullptr));
+  while (true) {
+    const Frame frame = TRY(link.read(is_welcome_ ? kNever : deadline));
     const FrameHead::Kind kind = frame.head.kind;
     if (kind == FrameHead::kMove) return End::kMoved;
     if (kind == FrameHead::kNotNow && !is_welcome_ && (resumes || !has_begun_)) {
@@ -260,7 +258,6 @@ Result<> Pipe::take(const Frame& frame) {
     had_receipt_ = had_receipt_ || !is_welcome_;
     changed_.notify_all();
   }
-  is_quick_ = now() - sent_at_ < kQuickAnswer;
   if (head.place.answered != 0) place_ = head.place;
   const bool is_first = !std::exchange(has_begun_, true);
   if (is_first) takes_requests_ = true;
@@ -306,7 +303,6 @@ void Pipe::pump(MutexLock& lock, std::uint64_t most_frames) NOT_ANALYSED {
                                    .awaited = is_for_reads() ? commons_.nodes.seen().load() : Lsn()};
     outgoing_.assign(bytes_of(head)).append(bytes);
     owes_frame_ = false;
-    sent_at_ = now();
     if (!keeps_requests_) {
       requests_.forget_before(sent_);
       changed_.notify_all();
@@ -352,7 +348,6 @@ void Pipe::read_client() {
     return has_hung_up_ ||
            (requests_.has_room() && (is_logged_in_ || requests_.end() < kMostBytesBeforeLogin));
   };
-  Spinner spinner;
   ByteView bytes = client_->inbox().unread();
   MutexLock lock(mutex_);
   while (!has_hung_up_ && !stop.stop_requested()) {
@@ -371,8 +366,7 @@ void Pipe::read_client() {
       const bool is_large = requests_.end() - requests_.begin() > kFreeBufferBytes;
       lock.unlock();
       if (is_large) yield_task();  // A fast client never makes this read wait.
-      const Result<std::size_t> got =
-          read_soon(client_->stream(), {buffer.get(), kReadBytes}, kNever, is_quick_ ? &spinner : nullptr);
+      const Result<std::size_t> got = client_->stream().read_some({buffer.get(), kReadBytes});
       lock.lock();
       if (!got) hang_up(std::nullopt);
       bytes = {buffer.get(), got.value_or(0)};

@@ -80,8 +80,6 @@ class Pipe final : public Passage, public std::enable_shared_from_this<Pipe> {
   int runs_ = 0;                          // Links that have ended at it, also on purpose.
   std::string trouble_;                   // Why the last node would not have it.
 
-  std::atomic<bool> is_quick_ = false;  // The last answer was, so both tasks poll.
-
   Mutex mutex_;
   CondVar changed_;
   Requests requests_ GUARDED_BY(mutex_);
@@ -93,7 +91,6 @@ class Pipe final : public Passage, public std::enable_shared_from_this<Pipe> {
   bool is_logged_in_ GUARDED_BY(mutex_) = false;
   bool keeps_requests_ GUARDED_BY(mutex_) = true;
   std::uint64_t sent_ GUARDED_BY(mutex_) = 0;
-  Instant sent_at_ GUARDED_BY(mutex_);
   bool owes_frame_ GUARDED_BY(mutex_) = false;  // Even without requests.
   bool is_pumping_ GUARDED_BY(mutex_) = false;
   Bytes outgoing_;                                   // Of whoever pumps.

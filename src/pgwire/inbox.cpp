@@ -1,6 +1,6 @@
 #include "pgwire/inbox.h"
 
-#include "pgwire/polling.h"
+#include "runtime/task.h"
 
 namespace tideline::pgwire {
 namespace {
@@ -76,9 +76,15 @@ bool Inbox::poll() {
 }
 
 void Inbox::poll_briefly() {
-  // A failure comes again at the next read.
-  if (empty() && buffer_->budget == nullptr)
-    std::ignore = poll_for_input(spinner_, [this] { return fill(1, Instant()); });
+  static const std::size_t most_polling = cpu_count() / 2;
+  static std::atomic<std::size_t> polling = 0;
+  if (!empty() || buffer_->budget != nullptr || polling >= most_polling) return;
+  ++polling;
+  for (Spinner::Wait wait(spinner_); wait.polls(); yield_task()) {
+    // Any other failure comes again at the next read.
+    if (const auto filled = fill(1, Instant()); filled || filled.error().code != ErrorCode::kTimeout) break;
+  }
+  --polling;
 }
 
 void Inbox::keep_message() {
