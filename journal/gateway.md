@@ -83,8 +83,53 @@ so a guess is that the others paid for growing their heaps.
 
 With half of the cores free, at 40,000 a second, they were 1.44 s, 0.86 s and 2.18 s, once each. The goals are 0.3 s, 0.5 s and 1.5 s.
 
-What is left is the new primary's one thread that accepts connections and maps a stack for each, which took over 1 ms for each there. If that shows on a quiet machine too,
-the gateway should keep spare links open to the synchronous standbys.
+### A timeline, and what each change gained
+
+These ran on a quiet machine of 32 cores, with three nodes in memory, 2,000 TLS sessions and 40,000 payments a second. Every book was right, with no error and no lost connection.
+
+| Part of the pause | Before | After |
+|---|---|---|
+| A switchover's drain | About 0.25 s; 0.73 s on a busy machine | 8 to 10 ms |
+| From the claim until the gateway knows | | 37 to 49 ms; 92 ms in a freeze |
+| A resumption's key exchange, on both sides together | 3.3 ms, since this machine's OpenSSL prefers P-384 | 0.15 ms with X25519, by `openssl speed` |
+| 2,000 resumptions | Over a second | 0.3 s at best, and 0.7 s on a node that has served none yet |
+
+| The slowest payer, in ms | Switchover | To a node that has just started | Crash | Freeze |
+|---|---|---|---|---|
+| Before | 1,498 | | 950 | 2,362 |
+| All changes, five rounds | 579, 191, 166, 447, 211 | 568, 614, 614, 877, 795 | 257, 307, 262, 313, 301 | 1,755, 1,899, 1,862, 1,899, 1,899 |
+| The same, with probes | 579 | 484 | 278 | 1,755 |
+| Without the quick group | 1,158 | | 1,135 | 2,139 |
+| With one thread that accepts | 439 | | 535 | 1,720 |
+| With the gateway's tasks gathered on few workers | 665 | | 665 | 1,862 |
+| With a `Mutex` that spins longer and wakes two | 397, 142 | 535, 579 | 545, 430 | 1,862, 1,976 |
+
+In the rows with an empty cell the crash came first, and so met a node that had served no sessions. So the goal for a crash is met only by a warm successor, and the others are missed.
+
+- The guess that one accepting thread is the limit held only on an overloaded machine, where it took 1,200 links a second. On the quiet one, four gain nothing that shows.
+- What is left is 100 to 370 ms before a link's handshake ends, of which the node's task sees 5 to 50. The guess is that stacks and heaps are mapped under one lock. Stacks made ahead of time are the next thing to try.
+- Spare links were only reasoned: each standby would need 2,000 handshakes, again after each restart. So were many sessions on one link, which adds a wake-up on each side to every round trip.
+- The changed `Mutex` was not kept.
+
+With 256 clients flat out, in three runs each:
+
+| | The gateway's µs for a payment | Payments a second | A round trip, in µs |
+|---|---|---|---|
+| Direct | | 225,000 to 240,000 | 64 to 80 |
+| Through the gateway | 18.0 to 19.0 | 181,000 to 188,000 | 231 to 245 |
+| Polling after an answer that took under 150 µs; reverted | 17.2 to 18.4 | 184,000 to 198,000 | 224 to 228 |
+| That, and `begin_request()` before each read, which gathers tasks on few workers | 14.6 to 15.4 | 189,000 to 200,000 | 233 to 239 |
+
+The last was not kept, since its one set of pauses was longer. All three goals of cost are missed on this machine, where the gateway also takes its cores from the primary.
+
+## Sessions without a page
+
+Readers, and those who log in during an upgrade or on a full disk, get a signed ticket. Having each commit acknowledged first would leave no doubt about what to resend, but holds row locks for a further round trip.
+So a session says once that it commits without receipts, and then moves only when nothing is unanswered.
+
+## In the torture run
+
+Six payers without keys went through 3,288 s and 342 changes of primary. Each of 751,207 successes was there once, and none of 9,479 refusals. All 90 doubts followed a rollback or an accepted loss.
 
 ## What went wrong
 

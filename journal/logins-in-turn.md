@@ -41,3 +41,14 @@ Eight busy clients were let in first and paid flat out. Then the crowd came at o
 
 In 0.6.0 none of the crowd paid in the first four seconds. Now 77 to 169 do in the first. No login was cut off, and no acknowledged payment was missing.
 A crowd of 4,500, which is meant to outlast `login_timeout`, was not run for lack of time.
+
+## A line for each worker
+
+10,000 clients, each paying about once a second, lost their primary to a crash. Five nodes shared eight quiet cores, and the clients had 24 others. There was one run of each.
+
+| Line | All had paid again after |
+|---|--:|
+| One for the node | 19.3 s |
+| **One for each worker** | 6.9 s |
+
+In one line, everybody waits while the next holder's worker computes or serves payments, so the node took about 500 logins a second. What the change costs clients that are already paying was not timed.
