@@ -9,9 +9,9 @@
 
 namespace tideline::pgwire {
 
-// Lets TLS handshakes begin in the order in which they came to a worker. One takes as long as dozens of payments, and
-// after a failover thousands come at once. Side by side they would all end late, and stop those who pay.
-// Thread-safe.
+// Lets TLS handshakes begin in the order in which they came to a worker. One takes as long as dozens of
+// payments, and after a failover thousands come at once. Side by side they would all end late, and stop those
+// who pay. Thread-safe.
 class HandshakeQueue {
  public:
   // `await_worker` returns once the requests that were waiting for the caller's worker have had it.
