@@ -176,6 +176,11 @@ Result<std::uint64_t> fill_gap(Control& control, PageCache& cache, PageSource& p
   return parts.gap_copies->bytes_copied();
 }
 
+std::uint64_t bytes_in_gap_of(PageCache& cache) {
+  const Gap* const gap = cache.parts().base.gap();
+  return gap != nullptr ? gap->pages_left() * kPageBytes : 0;
+}
+
 Lsn newest_copy_in(PageCache& cache) {
   const Gap* const gap = cache.parts().base.gap();
   return gap != nullptr ? gap->newest_copy() : Lsn();

@@ -19,6 +19,9 @@ using AfterListing = std::function<void(std::span<const PageRange>)>;
                                              const std::stop_token& stop,
                                              const AfterListing& after_listing = {});
 
+// Zero while that is not known.
+[[nodiscard]] std::uint64_t bytes_in_gap_of(PageCache& cache);
+
 // The cache may hold a page up to here, though replay has not come so far.
 [[nodiscard]] Lsn newest_copy_in(PageCache& cache);
 

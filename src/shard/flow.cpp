@@ -99,6 +99,11 @@ std::optional<double> Flow::judge_one(const Consumer& consumer, Account& account
   return at_ < account.spell->too_slow_until ? std::nullopt : rate;
 }
 
+bool Flow::excuses_replay_on(const std::string& node) const {
+  const auto account = accounts_.find({Consumer::Kind::kReplay, node});
+  return account != accounts_.end() && account->second.excused;
+}
+
 std::optional<FlowLimit> Flow::judge(Instant at, Lsn saved, std::span<const Consumer> consumers) {
   step_ = at - std::exchange(at_, at);
   const Duration memory = lag_limit_ * kLongAllowance;

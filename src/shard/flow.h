@@ -47,6 +47,8 @@ class Flow {
 
   // Call it often while the log moves. Leave out a consumer whose position is not known yet.
   [[nodiscard]] std::optional<FlowLimit> judge(Instant at, Lsn saved, std::span<const Consumer> consumers);
+  // Whether it has let go of that standby, as of the last call.
+  [[nodiscard]] bool excuses_replay_on(const std::string& node) const;
 
  private:
   // When a position moved, and whither.

@@ -21,9 +21,8 @@ double seconds_to_close(double gap, double intake, double rate) {
 
 }  // namespace
 
-void RejoinPace::Speed::note(Lsn reached, Duration step, Duration window) {
-  const auto bytes = static_cast<double>(reached.bytes_since(std::exchange(position, reached)));
-  average += (bytes - average * to_seconds(step)) / to_seconds(std::max(window, step));
+void RejoinPace::Speed::note(std::uint64_t bytes, Duration step, Duration window) {
+  average += (static_cast<double>(bytes) - average * to_seconds(step)) / to_seconds(std::max(window, step));
 }
 
 RejoinOutlook RejoinPace::outlook_of(Rejoin& rejoin, const Returner& standby, Instant at, Lsn saved) const {
@@ -31,12 +30,14 @@ RejoinOutlook RejoinPace::outlook_of(Rejoin& rejoin, const Returner& standby, In
   if (step > Duration()) {
     const Duration window =
         std::min(at - rejoin.began, std::chrono::duration_cast<Duration>(rule_.deadline * kMeasuring));
-    rejoin.intake.note(standby.replayed, step, window);
-    rejoin.log.note(saved, step, window);
+    const Returner before = std::exchange(rejoin.standby, standby);
+    const std::uint64_t copied = before.lacking_bytes - std::min(before.lacking_bytes, standby.lacking_bytes);
+    rejoin.intake.note(standby.replayed.bytes_since(before.replayed) + copied, step, window);
+    rejoin.log.note(saved.bytes_since(std::exchange(rejoin.saved, saved)), step, window);
   }
   const double deadline = to_seconds(rule_.deadline);
   const double elapsed = to_seconds(at - rejoin.began);
-  const auto gap = static_cast<double>(saved.bytes_since(standby.replayed));
+  const auto gap = static_cast<double>(saved.bytes_since(standby.replayed) + standby.lacking_bytes);
   const double intake = rejoin.intake.average;
 
   RejoinOutlook outlook;
@@ -62,13 +63,15 @@ RejoinOutlook RejoinPace::outlook_of(Rejoin& rejoin, const Returner& standby, In
 RejoinOutlooks RejoinPace::judge(Instant at, Lsn saved, std::span<const Returner> standbys) {
   std::erase_if(rejoins_, [&](const auto& known) {
     const auto standby = std::ranges::find(standbys, known.first, &Returner::node);
-    return standby == standbys.end() || standby->stream != known.second.stream;
+    return standby == standbys.end() || standby->stream != known.second.standby.stream;
   });
   RejoinOutlooks outlooks;
   for (const Returner& standby : standbys) {
-    const Rejoin begun{standby.stream, at, at, {standby.replayed}, {saved}};
+    const Rejoin begun{at, at, standby, saved};
     Rejoin& rejoin = rejoins_.try_emplace(standby.node, begun).first->second;
-    rejoin.over |= standby.current;
+    // A node with a gap is current at once, and the work that may put it behind comes only then.
+    if (rejoin.over && (standby.lacking_bytes > 0 || (standby.excused && standby.may_hold_back))) rejoin = begun;
+    rejoin.over |= standby.current && standby.lacking_bytes == 0;
     if (!rejoin.over) outlooks[standby.node] = outlook_of(rejoin, standby, at, saved);
   }
   return outlooks;

@@ -1,6 +1,7 @@
-// How fast a primary may write log, so that a standby that returns catches up by a deadline. A rejoin takes
-// gap / (intake - rate of log), which nothing else bounds while clients write flat out. No I/O, and no clock
-// of its own. It decides only speed. journal/rejoin-deadline.md has the reasons.
+// How fast a primary may write log, so that a standby that returns is current and whole by a deadline. That
+// takes backlog / (intake - rate of log), which nothing else bounds while clients write flat out. Backlog and
+// intake count log and pages alike. No I/O, and no clock of its own. It decides only speed.
+// journal/rejoin-deadline.md has the reasons.
 #pragma once
 
 #include <map>
@@ -23,7 +24,9 @@ struct Returner {
   std::string node;
   std::uint64_t stream = 0;  // Differs for each of its connections.
   Lsn replayed;
+  std::uint64_t lacking_bytes = 0;  // Of the pages that it has yet to copy after a leap.
   bool current = false;
+  bool excused = false;  // By flow control, so nothing else keeps it from falling behind.
   bool may_hold_back = true;  // Not if it limps or is barred.
 };
 
@@ -38,20 +41,21 @@ class RejoinPace {
  public:
   explicit RejoinPace(RejoinRule rule) : rule_(rule) {}
 
-  // Call it often. Gives an outlook for each standby that has not been current since it connected.
+  // Call it often. Gives an outlook for each rejoin. One begins when a standby connects, lacks pages or is
+  // excused, and lasts until it is current and whole.
   [[nodiscard]] RejoinOutlooks judge(Instant at, Lsn saved, std::span<const Returner> standbys);
 
  private:
   // In bytes a second, averaged over about `window`.
   struct Speed {
-    Lsn position;
     double average = 0;
-    void note(Lsn reached, Duration step, Duration window);
+    void note(std::uint64_t bytes, Duration step, Duration window);
   };
   struct Rejoin {
-    std::uint64_t stream = 0;
     Instant began;
     Instant judged;
+    Returner standby;  // These two are as of then.
+    Lsn saved;
     Speed intake;
     Speed log;
     double demand = 0;  // The highest rate of log. If it followed the held rate down, so would the floor.

@@ -28,7 +28,10 @@ class Rejoining : public testing::Test {
     double replayed = 0;
     Outcome outcome;
     for (Duration time{}; time < longest; time += kTick) {
-      replayed = std::min(saved, replayed + intake_(time) * to_seconds(kTick));
+      const double work = intake_(time) * to_seconds(kTick);
+      const double on_log = std::min(saved - replayed, work);
+      replayed += on_log;
+      standby_.lacking_bytes -= std::min(standby_.lacking_bytes, static_cast<std::uint64_t>(work - on_log));
       standby_.replayed = Lsn(static_cast<std::uint64_t>(replayed));
       standby_.current = saved - replayed < 0.75 * offered_(time);
       const RejoinOutlooks outlooks =
@@ -71,6 +74,15 @@ TEST_F(Rejoining, OneThatIsSlowerThanTheLogMeetsTheDeadlineAndCostsNoMoreThanTha
   EXPECT_LT(outcome.took.value_or(1h), kDeadline);
   EXPECT_GT(outcome.slowest, 255 * kMB);
   EXPECT_FALSE(outcome.was_late);
+}
+
+TEST_F(Rejoining, OneThatIsCurrentButLacksPagesIsWholeInTime) {
+  intake_ = steady(310);
+  standby_.lacking_bytes = 20'000'000'000;
+  const Outcome outcome = run(0);
+  EXPECT_EQ(standby_.lacking_bytes, 0U);
+  EXPECT_LT(outcome.took.value_or(1h), kDeadline);
+  EXPECT_GT(outcome.slowest, 200 * kMB);
 }
 
 TEST_F(Rejoining, TheDeadlineHoldsThoughReplayStallsAndSlowsDown) {
@@ -128,7 +140,7 @@ TEST_F(Rejoining, TheTimeLeftIsForecast) {
   EXPECT_NEAR(to_seconds(last_.left.value_or(0s)), 90, 1);
 }
 
-TEST_F(Rejoining, OnlyANewConnectionBeginsAnotherRejoin) {
+TEST_F(Rejoining, AnotherRejoinBeginsOnlyWhereFlowControlCannotHelp) {
   const auto is_rejoining = [this] {
     return !pace_.judge(Instant(1h), Lsn(9), std::array{standby_}).empty();
   };
@@ -136,8 +148,16 @@ TEST_F(Rejoining, OnlyANewConnectionBeginsAnotherRejoin) {
   EXPECT_FALSE(is_rejoining());
   standby_.current = false;
   EXPECT_FALSE(is_rejoining());
-  ++standby_.stream;
-  EXPECT_TRUE(is_rejoining());
+  const Returner lagging = standby_;
+  for (const auto begin : {+[](Returner& standby) { standby.excused = true; },
+                           +[](Returner& standby) { standby.lacking_bytes = 1; },
+                           +[](Returner& standby) { ++standby.stream; }}) {
+    begin(standby_);
+    EXPECT_TRUE(is_rejoining());
+    (standby_ = lagging).current = true;
+    EXPECT_FALSE(is_rejoining());
+    standby_.current = false;
+  }
 }
 
 }  // namespace

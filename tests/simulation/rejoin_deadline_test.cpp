@@ -1,4 +1,4 @@
-// A standby that replays more slowly than clients write returns to its shard.
+// A standby returns that cannot do its work as fast as clients write.
 #include "simulation/play_script.h"
 
 namespace tideline::simulation {
@@ -29,20 +29,22 @@ struct Outcome {
   bool called_late = false;
 };
 
+// False if `done` has not come to hold by then.
+bool write_until(const Host& primary, Duration longest, const std::function<bool()>& done) {
+  Client client = must("connecting", Client::connect(primary.config, kRecoveryTime));
+  for (const Time end = true_time() + longest; !done();) {
+    const Time next = true_time() + kWriteGap;
+    if (next > end) return false;
+    must("writing", client.query(kWrite, kRecoveryTime));
+    if (const Time time = true_time(); time < next) pass(next - time);
+  }
+  return true;
+}
+
 Outcome return_slowly(Script& script) {
   script.sql("CREATE TABLE receipts (body text); INSERT INTO receipts VALUES ('')");
   const Host& primary = script.node("n1");
   Host& slow = script.node("n3");
-  Client client = must("connecting", Client::connect(primary.config, kRecoveryTime));
-  const auto write_until = [&](Duration longest, const std::function<bool()>& done) {
-    for (const Time end = true_time() + longest; !done();) {
-      const Time next = true_time() + kWriteGap;
-      if (next > end) return false;
-      must("writing", client.query(kWrite, kRecoveryTime));
-      if (const Time time = true_time(); time < next) pass(next - time);
-    }
-    return true;
-  };
   const auto is_rejoining = [&] { return primary.status->rejoins.contains("n3"); };
 
   world().at_fault_point = [&slow, usual = world().at_fault_point](std::string_view point) {
@@ -52,10 +54,10 @@ Outcome return_slowly(Script& script) {
   };
   script.isolate(slow, 6s);
   pass(4s);
-  if (!write_until(kRecoveryTime, is_rejoining)) broken("stuck", "n3 does not return");
+  if (!write_until(primary, kRecoveryTime, is_rejoining)) broken("stuck", "n3 does not return");
 
   Outcome outcome;
-  outcome.caught_up = write_until(kDeadline, [&] {
+  outcome.caught_up = write_until(primary, kDeadline, [&] {
     const std::optional<FlowLimit>& limit = primary.status->flow_limit;
     outcome.held_writes |= limit && limit->kind == Consumer::Kind::kRejoin;
     outcome.called_late |= is_rejoining() && primary.status->rejoins.at("n3").late;
@@ -79,6 +81,39 @@ TEST(RejoinDeadline, AFloorThatKeepsItFromBeingMetIsReported) {
       broken("wrong outcome", "caught up: {}; writes held: {}; called late: {}", outcome.caught_up,
              outcome.held_writes, outcome.called_late);
     }
+  });
+}
+
+// Its disk carries the live log and little more. It is current at once, and the pages come only then.
+TEST(RejoinDeadline, ANodeThatFillsAGapOnASlowDiskStaysCurrentAndIsWholeInTime) {
+  Shape shape = with_floor(50);
+  shape.adjust = [usual = shape.adjust](Config& config) {
+    usual(config);
+    config.edit_memory = 0;
+  };
+  play_script(shape, [](Script& script) {
+    script.sql("CREATE TABLE receipts (body text); INSERT INTO receipts VALUES ('')");
+    const Host& primary = script.node("n1");
+    Host& slow = script.node("n3");
+    world().at_fault_point = [usual = world().at_fault_point](std::string_view point) -> Result<> {
+      return point == "leap.by_size" ? fail(ErrorCode::kUnavailable, "small") : usual(point);
+    };
+    script.await_health();
+    Script::power_off(slow);
+    script.sql("CREATE TABLE stock AS SELECT id, repeat('x', 1500) FROM generate_series(1, 20000) id");
+    script.await_archive();
+    pass(5s);
+    slow.disk().bytes_per_second = 7 * kMiB;
+    script.start(slow);
+    script.await("n3 serves with a gap", [&] { return slow.has_gap(); });
+    std::uint64_t most_behind = 0;
+    const bool whole = write_until(primary, kDeadline, [&] {
+      const auto standby = std::ranges::find(primary.status->standbys, "n3", &StandbyProgress::name);
+      most_behind = std::max(most_behind, primary.status->saved.bytes_since(standby->replayed));
+      return slow.serves() && !slow.has_gap();
+    });
+    if (!whole || most_behind > 5 * kMiB)
+      broken("wrong outcome", "whole: {}; it fell {} MiB behind", whole, most_behind / kMiB);
   });
 }
 

@@ -74,6 +74,7 @@ constexpr auto kFields<NodeReport> = std::tuple{
     Field{35, &NodeReport::level},
     Field{36, &NodeReport::bequest},
     Field{40, &NodeReport::has_gap},
+    Field{45, &NodeReport::gap_bytes},
 };
 
 template <>

@@ -74,12 +74,19 @@ std::vector<NodeReport> PeerWatch::reports() const {
   return reports;
 }
 
-Vitals PeerWatch::vitals_of(const std::string& name) const {
+template <class T>
+T PeerWatch::reported(const std::string& name, T NodeReport::*field) const {
   const std::scoped_lock lock(mutex_);
   for (const Link& link : links_) {
-    if (link.member.name == name && answers(link)) return link.report->vitals;
+    if (link.member.name == name && answers(link)) return *link.report.*field;
   }
   return {};
+}
+
+Vitals PeerWatch::vitals_of(const std::string& name) const { return reported(name, &NodeReport::vitals); }
+
+std::uint64_t PeerWatch::gap_bytes_of(const std::string& name) const {
+  return reported(name, &NodeReport::gap_bytes);
 }
 
 bool PeerWatch::limping(const std::string& name) const { return vitals_of(name).symptom.has_value(); }

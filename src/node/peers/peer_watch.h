@@ -18,6 +18,7 @@ class PeerWatch {
   // Of those that answered lately.
   [[nodiscard]] std::vector<NodeReport> reports() const;
   [[nodiscard]] Vitals vitals_of(const std::string& name) const;
+  [[nodiscard]] std::uint64_t gap_bytes_of(const std::string& name) const;
   // Whether it has a symptom. A standby that is only overloaded is still better passed over.
   [[nodiscard]] bool limping(const std::string& name) const;
   [[nodiscard]] bool too_weak(const std::string& name) const;  // See Vitals.
@@ -41,6 +42,9 @@ class PeerWatch {
 
   void ask(Link& link, const std::stop_token& stop);
   [[nodiscard]] bool answers(const Link& link) const;
+  // Empty unless it answered lately.
+  template <class T>
+  [[nodiscard]] T reported(const std::string& name, T NodeReport::*field) const;
 
   const Config& config_;
   Peers peers_;

@@ -30,8 +30,6 @@ constexpr Duration kBusyTick = 5ms;
 constexpr Duration kIdleTick = 100ms;
 constexpr Duration kNoticeRetryGap = 1s;
 constexpr Duration kSuccessorGap = 1s;
-constexpr Duration kFlowNewsGap = 10s;
-constexpr std::uint64_t kUsualReplayBytes = 2 * kMiB;
 constexpr Duration kLongestStranding = 5s;  // By then, a standby knows whether it reaches etcd.
 constexpr int kTimeoutsToReconnect = 10;
 constexpr Duration kLongestIsolation = 2s;  // etcd is read once a second.
@@ -392,66 +390,10 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
 }
 
 void Leader::steer(const std::vector<StandbyProgress>& standbys) {
-  txn::Database& database = service_.instance()->database();
-  const Lsn saved = storage_.log().saved().get();
-  std::optional<FlowLimit> limit = flow_.judge(now(), saved, consumers_of_log(standbys));
-  const RejoinOutlooks rejoins = rejoin_pace_.judge(now(), saved, returners(standbys));
-  for (const auto& [node, outlook] : rejoins) {
-    if (const std::optional<double> rate = outlook.most_bytes_per_second;
-        rate && (!limit || *rate < limit->bytes_per_second))
-      limit = {*rate, Consumer::Kind::kRejoin, node};
-  }
-  database.limit_log_rate(limit ? limit->bytes_per_second : 0);
-  if (limit && now() > next_flow_news_) {
-    next_flow_news_ = now() + kFlowNewsGap;
-    report_info("flow.limited", "writes wait for {}, at {:.1f} MB of log a second", limit->describe(),
-                limit->bytes_per_second / 1e6);
-  }
-  double strain = archiver_ ? strain_of(archiver_->status(), saved, config_) : 0;
-  if (limit && limit->kind != Consumer::Kind::kCheckpoints) strain = 2;
-  Steering steering{.strain_percent = static_cast<std::uint8_t>(std::min(strain, 2.0) * 100),
-                    .limit = limit,
-                    .rejoins = rejoins};
-  for (const StandbyProgress& standby : standbys) {
-    if (!standby.current()) steering.behind.push_back(standby.name);
-  }
+  const double strain = archiver_ ? strain_of(archiver_->status(), storage_.log().saved().get(), config_) : 0;
+  Steering steering = steersman_.steer(standbys, leading_archive(), strain);
+  service_.instance()->database().limit_log_rate(steering.limit ? steering.limit->bytes_per_second : 0);
   standing_.set_steering(std::move(steering));
-}
-
-std::vector<Consumer> Leader::consumers_of_log(const std::vector<StandbyProgress>& standbys) const {
-  using enum Consumer::Kind;
-  const std::uint64_t usual_replay = std::min(kUsualReplayBytes, config_.redo_distance / 32);
-  const ShardRecord record = *links_.records.known();
-  // A standby's own checkpoints hold its replay back, so they count through that.
-  std::vector<Consumer> consumers{
-      {kCheckpoints, config_.name, storage_.control().state().redo, config_.redo_distance / 4 * 5}};
-  for (const StandbyProgress& standby : standbys)
-    consumers.push_back({kReplay, standby.name, standby.replayed, usual_replay, standby.sound(),
-                         !record.is_barred(standby.name), standby.current()});
-  if (const repo::ArchiveStatus archive = leading_archive(); archive.archived > Lsn()) {
-    consumers.push_back(archive_as_consumer(archive, storage_.log().statistics().room_bytes));
-  }
-  return consumers;
-}
-
-std::vector<Returner> Leader::returners(const std::vector<StandbyProgress>& standbys) const {
-  const ShardRecord record = *links_.records.known();
-  std::vector<Returner> returners;
-  for (const StandbyProgress& standby : standbys) {
-    // One that copies pages has no position yet, and neither has one before its first report.
-    if (!standby.connected || rebuilding(standby) || standby.replayed == Lsn()) continue;
-    // One that has caught up may not serve for some other reason. Slower writes would not help it.
-    const bool current =
-        standby.replay_lag == Lag::kPrompt || (standby.serving && standby.replay_lag == Lag::kNear);
-    // One that replays as fast as it can is overloaded, which counts as a symptom but is no fault.
-    const bool limps = standby.limps && links_.others->vitals_of(standby.name).limping();
-    returners.push_back({.node = standby.name,
-                         .stream = standby.joined_at.offset(),
-                         .replayed = standby.replayed,
-                         .current = current,
-                         .may_hold_back = !limps && !record.is_barred(standby.name)});
-  }
-  return returners;
 }
 
 repo::ArchiveStatus Leader::leading_archive() const {

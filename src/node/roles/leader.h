@@ -15,6 +15,7 @@
 #include "node/peers/standbys.h"
 #include "node/roles/campaign.h"
 #include "node/roles/standby_holds.h"
+#include "node/roles/steersman.h"
 #include "node/roles/sync_keeper.h"
 #include "repo/upkeep/scheduler.h"
 #include "runtime/sync.h"
@@ -79,8 +80,6 @@ class Leader {
       const std::vector<StandbyProgress>& standbys);
   // Admits no more than all who work off the log can carry, and tells the others who is behind.
   void steer(const std::vector<StandbyProgress>& standbys);
-  [[nodiscard]] std::vector<Consumer> consumers_of_log(const std::vector<StandbyProgress>& standbys) const;
-  [[nodiscard]] std::vector<Returner> returners(const std::vector<StandbyProgress>& standbys) const;
   // That of the repository which is further. Commits wait for no other.
   [[nodiscard]] repo::ArchiveStatus leading_archive() const;
   [[nodiscard]] LogNeeds inherit_needs();
@@ -96,9 +95,7 @@ class Leader {
   const Turn& turn_;
   bool admitted_before_ = false;
   std::atomic<bool> writes_stopped_ = false;
-  Flow flow_{config_.failover_timeout};
-  RejoinPace rejoin_pace_{{config_.rejoin_deadline, static_cast<double>(config_.rejoin_floor_percent) / 100}};
-  Instant next_flow_news_;
+  Steersman steersman_{storage_, links_};
   Spell isolation_;
   Spell starvation_;
   Instant unstranded_at_ = now();

@@ -12,6 +12,7 @@
 #include "node/watches/disk_trial.h"
 #include "node/watches/packet_trial.h"
 #include "node/watches/processor_trial.h"
+#include "pages/gap_fill.h"
 #include "repair/missed_log.h"
 #include "runtime/fault.h"
 
@@ -58,9 +59,12 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
                      const PeerConnection& peer, const Message& message, const std::stop_token& stop) {
   const FeatureLevel asker = peer.both_have(Feature::kRelease7) ? kOwnLevel : FeatureLevel::kRelease6;
   switch (static_cast<Request>(message.type)) {
-    case Request::kProbe:
+    case Request::kProbe: {
       if (!message.payload.empty()) standing.led_under(Decoder(message.payload).get<std::uint64_t>());
-      return encode(standing.report(), asker);
+      NodeReport report = standing.report();
+      if (const auto instance = service.replaying.borrow()) report.gap_bytes = bytes_in_gap_of(instance->cache());
+      return encode(report, asker);
+    }
     case Request::kFence:
     case Request::kRollbackFence: {
       const Fence fence = TRY(decode_fence(message.payload));

@@ -226,8 +226,12 @@ class Disks final : public FileSystem {
     const Duration usual = open.disk->latency + open.disk->slowness.at(scheduler_.time());
     const Duration takes =
         dice().one_in(200) ? dice().spread(usual, usual + 30ms) : dice().between(usual / 2, usual);
-    scheduler_.sleep_until(scheduler_.time() + takes +
-                           std::chrono::microseconds(bytes / kBytesPerMicrosecond));
+    Time begins = scheduler_.time();
+    if (Disk& disk = *open.disk; disk.bytes_per_second != 0) {
+      begins = disk.busy_until =
+          std::max(begins, disk.busy_until) + std::chrono::microseconds(bytes * 1'000'000 / disk.bytes_per_second);
+    }
+    scheduler_.sleep_until(begins + takes + std::chrono::microseconds(bytes / kBytesPerMicrosecond));
     return reach(*open.mount);
   }
 

@@ -26,6 +26,8 @@ struct Disk {
   Duration latency = 200us;
   Slowness slowness;
   Time stalled_until{};
+  std::uint64_t bytes_per_second = 0;  // If set, transfers queue behind each other, and syncs behind those.
+  Time busy_until{};
 };
 
 // A machine's way to a disk.
