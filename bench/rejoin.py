@@ -2,11 +2,11 @@
 """A diverged primary returns under load, again and again: when it serves, when it is whole, and who notices.
 
 It is the drill's rig without the other phases. Readers check accounts on that node from its first answer on.
-Prints a line for each round. $TIDELINE_BIN names a folder with another build's programs.
+Prints a line for each round, and then the worst of each figure.
+$TIDELINE_BIN names a folder with another build's programs.
 """
 
 import argparse
-import json
 import sys
 import time
 
@@ -64,16 +64,17 @@ class Rejoins(one_machine.OneMachine):
             {
                 "serves_s": self.result["serves_s"],
                 "whole_s": round(self.spans["rejoin"][1] - self.spans["rejoin"][0], 2),
-                "own": self.result["rejoin_detail"],
-                "read_p99_ms": self.reader.window(0, until)["p99_ms"],
-                "usual_read_p99_ms": usual,
+                "copied_mb": round(self.result["rejoin_detail"]["bytes_copied"] / 1e6),
+                "reads_p99_ms": self.reader.window(0, until)["p99_ms"],
+                "usual": usual,
             }
         )
         self.read_for(self.reader, 0)
         self.rounds.append(dict(self.spans))
         if self.args.events:
             for event in one_machine.events_in(self.shard.dir, *self.spans["rejoin"]):
-                print(event.node, event.at_s, event.kind, event.message[:90], file=sys.stderr)
+                if event.kind != "client.login":
+                    print(event.node, event.at_s, event.kind, event.message[:90], file=sys.stderr)
 
     def take_steps(self) -> None:
         self.start_shard()
@@ -91,9 +92,18 @@ class Rejoins(one_machine.OneMachine):
     def summarise(self) -> None:
         super().summarise()
         for figures, spans in zip(self.figures, self.rounds, strict=False):
-            for phase in ("quiet", "away", "rejoin"):
-                window = self.loads[-1].window(*spans[phase])
-                figures[phase] = [window["tps"], window["p99_ms"]]
+            quiet, away, rejoin = (self.loads[-1].window(*spans[it]) for it in ("quiet", "away", "rejoin"))
+            figures |= {"payers_p99_ms": rejoin["p99_ms"], "quiet": quiet["p99_ms"], "away": away["p99_ms"]}
+            figures["rate"] = rejoin["tps"]
+
+
+def print_table(rounds: list[Result]) -> None:
+    if not rounds:
+        return
+    worst = {name: (min if name == "rate" else max)(it[name] for it in rounds) for name in rounds[0]}
+    print("round", *worst)
+    for label, figures in [*enumerate(rounds, 1), ("worst", worst)]:
+        print(label, *(f"{value:g}" for value in figures.values()))
 
 
 def main() -> int:
@@ -109,8 +119,7 @@ def main() -> int:
     args.down_s = max(0, args.down_s - SETTLE_S)
     with one_machine.prepared(args, Rejoins) as rejoins:
         result = rejoins.run()
-    for figures in rejoins.figures:
-        print(json.dumps(figures, separators=(",", ":")))
+    print_table(rejoins.figures)
     passed = drill.passed(result, Rejoins.checks)
     print("passed" if passed else f"FAILED: {result.get('failed', 'a check')}; logs are in {result['logs']}")
     return 0 if passed else 1

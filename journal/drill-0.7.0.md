@@ -40,3 +40,5 @@ It ended in "Paying on for 10 s, then starting n1 under that load", after 214 s 
 - **No check of books, pages or payments was reached,** so it shows neither a loss nor its absence.
 - Estimate: the rig keeps all log from the backup on, in memory, so a long rejoin fills the machine. 32.8 GiB is about 105 s at peak, so n1 had probably been rejoining for over a minute.
 - The cause is not known. The host withheld 11.4% of the processor (621 s of waiting, against 8 to 146 in the others), which may explain it. A rejoin that does not catch up on a slow disk, or kept log (54 GiB on four nodes) that is not collected meanwhile, is not ruled out. The logs went with the machine.
+
+[Filling a gap](filling-a-gap.md#the-failed-drill) has the likely cause, and its fix.

@@ -62,6 +62,8 @@ On a slower core the standby replayed about half as fast as the log grew, so not
 
 ## Not done
 
+The rule has since been [extended to a node with a gap](filling-a-gap.md#the-failed-drill).
+
 The clock starts when replay does, so a rewind's copy, a resync and a catch-up by pages are not counted. Slower writes would hardly speed those up. A new connection starts it again.
 
 Flow control gives up on a standby that would halve the rate, and takes that rate from when the standby fell behind. By reading, if the load has risen since, payers can lose more than half.

@@ -34,6 +34,9 @@ class Gap {
   void note_filled(PageId page);
   // Only these pages have changed since from().
   void narrow_to(std::span<const PageRange> changed);
+  // Whether every page is copied, and the log that was skipped is yet to be archived.
+  void set_awaits_archive(bool awaits) { awaits_archive_ = awaits; }
+  [[nodiscard]] bool awaits_archive() const { return awaits_archive_; }
   // Once every page is stored, and the control file says so.
   void close();
   [[nodiscard]] bool await_close(Instant deadline, const std::stop_token& stop) const;
@@ -53,6 +56,7 @@ class Gap {
 
   const Lsn from_;
   std::atomic<bool> open_;
+  std::atomic<bool> awaits_archive_ = false;
   std::atomic<Lsn> newest_copy_;
   Fetch fetch_;
 

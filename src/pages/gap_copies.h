@@ -27,6 +27,7 @@ class GapCopies {
   [[nodiscard]] Result<> read(PageSource& source, std::span<const PageId> pages, ByteSpan buffer);
   // Leaves the frame dirty, unless the page has left the gap meanwhile.
   void take(const PagePin& pin, const char* copy);
+  void count_copied(std::uint64_t bytes) { bytes_copied_ += bytes; }
   [[nodiscard]] std::uint64_t bytes_copied() const { return bytes_copied_; }
 
  private:

@@ -3,86 +3,157 @@
 #include "base/logging.h"
 #include "base/memory.h"
 #include "log/tightest_disk.h"
+#include "pages/gap_values.h"
 #include "pages/parts.h"
 #include "pages/room.h"
 #include "runtime/fault.h"
+#include "runtime/task_local.h"
 
 namespace tideline {
 namespace {
 
 constexpr std::size_t kThreads = 8;
-constexpr std::size_t kBatchPages = 512;
+constexpr std::size_t kLeastAskedPages = 64;  // Most may turn out to be large values.
 constexpr Duration kFullDiskGap = 200ms;
 constexpr Duration kArchiveGap = 20ms;
 
-// Large values come last, since replay replaces many of them meanwhile, and those need no copy.
-enum class Pass : bool { kTrees, kValues };
+// The first leaves large values out. The last copies as pages those that could not be taken as records.
+enum class Pass : bool { kTrees, kRest };
+
+// A place in the list of changed pages.
+struct Cursor {
+  std::size_t range = 0;
+  std::uint64_t page = 0;
+};
+
+struct Copies {
+  AlignedBuffer buffer{GapPace::kMostPages * kPageBytes};
+};
 
 class GapFill {
  public:
-  GapFill(Control& control, PageCache::Parts& parts, PageSource& source, std::stop_token stop)
-      : control_(control), parts_(parts), gap_(*parts.base.gap()), source_(source), stop_(std::move(stop)) {}
+  GapFill(Control& control, PageCache::Parts& parts, PageSource& primary, const FillAids& aids,
+          std::stop_token stop)
+      : control_(control),
+        parts_(parts),
+        gap_(*parts.base.gap()),
+        primary_(primary),
+        aids_(aids),
+        pace_(parts.position, aids.heard_saved),
+        stop_(std::move(stop)) {}
 
-  Result<> run(const std::function<Lsn()>& archived, const AfterListing& after_listing) {
-    // A copy must hold all that the files and patches may, and the list must name every page that this node
-    // has written since it leapt: a crash may have torn that, and no log would mend it.
-    if (TRY(source_.begin(parts_.position.consistent_at)).history != parts_.log.history())
-      return fail(ErrorCode::kUnavailable, "the source has another history");
-    const GapCopies::Supply supply(*parts_.gap_copies, source_);
+  Result<> run(const std::function<Lsn()>& archived) {
+    TRY(begin(primary_));
+    const GapCopies::Supply supply(*parts_.gap_copies, primary_);
     TRY(fault_point("gap.before_list"));
-    changed_ = TRY(source_.changed_since(gap_.from()));
+    changed_ = TRY(primary_.changed_since(gap_.from()));
     if (!std::ranges::all_of(changed_, [](const PageRange& range) {
           return range.count <= kMaxPageCount && number_of(range.first) <= kMaxPageCount - range.count;
         }))
       return fail(ErrorCode::kUnavailable, "the source names pages that cannot exist");
-    // The pages that leave the gap need their patches, so readers are better off with copies until then.
-    TRY(parts_.pending.await_inherited());
-    gap_.narrow_to(changed_);
-    report_info("gap.listed", "{} MiB of pages are to copy", gap_.pages_left() * kPageBytes / kMiB);
-    if (after_listing) after_listing(changed_);
-    TRY(copy_all(Pass::kTrees));
-    TRY(copy_all(Pass::kValues));
+    if (aids_.choose_source) TRY(begin(*(source_ = &aids_.choose_source())));
+    // They go to different files, and the values need not wait for the patches.
+    TRY(parallel_for("gap-filler", 2, 2,
+                     [this](std::size_t part) { return part == 0 ? fill_trees() : fill_values(); }));
+    TRY(copy_all(Pass::kRest));
     if (gap_.pages_left() > 0)
       return fail(ErrorCode::kUnavailable, "the source has left out {} pages", gap_.pages_left());
     while (archived() < parts_.log.start()) {
+      gap_.set_awaits_archive(true);
       if (!sleep_for(kArchiveGap, stop_)) return fail(ErrorCode::kStopped, "filling the gap was stopped");
     }
+    gap_.set_awaits_archive(false);
     return record_whole();
   }
 
  private:
+  // A copy must hold all that the files and patches may, and the list must name every page that this node
+  // has written since it leapt: a crash may have torn that, and no log would mend it.
+  Result<> begin(PageSource& source) const {
+    if (TRY(source.begin(parts_.position.consistent_at)).history == parts_.log.history()) return {};
+    return fail(ErrorCode::kUnavailable, "the source has another history");
+  }
+
+  Result<> fill_trees() {
+    // The pages that leave the gap need their patches, so readers are better off with copies until then.
+    TRY(parts_.pending.await_inherited());
+    gap_.narrow_to(changed_);
+    report_info("gap.listed", "{} MiB of pages are to copy", gap_.pages_left() * kPageBytes / kMiB);
+    if (aids_.after_listing) aids_.after_listing(changed_);
+    return copy_all(Pass::kTrees);
+  }
+
+  // Replay brings those that are newer than this node's log.
+  Result<> fill_values() {
+    if (!parts_.logged.in_use()) return {};
+    const Lsn log_start = parts_.log.start();
+    Mutex mutex;
+    std::vector<LackingValue> values;
+    TRY(for_all_lacking([&](std::span<const PageId> pages) -> Result<> {
+      const std::vector<Lsn> ends = TRY(source_->logged_at(pages));
+      const MutexLock lock(mutex);
+      for (std::size_t i = 0; i < pages.size(); ++i) {
+        if (gap_.from() < ends[i] && ends[i] <= log_start) values.push_back({ends[i], pages[i]});
+      }
+      return {};
+    }));
+    const Result<> taken = take_values(parts_, *source_, std::move(values), pace_,
+                                       std::bind_front(&GapFill::leave_room_for_writes, this), stop_);
+    // Some of them may still have their places as pages.
+    return !taken && taken.error().code == ErrorCode::kDiskFull ? Result<>() : taken;
+  }
+
   Result<> copy_all(Pass pass) {
-    MutexLock lock(mutex_);
-    next_ = {};
-    lock.unlock();
+    return for_all_lacking([&](std::vector<PageId> pages) -> Result<> {
+      if (pass == Pass::kTrees) {
+        const std::vector<Lsn> ends = TRY(source_->logged_at(pages));
+        std::vector<PageId> in_place;
+        for (std::size_t i = 0; i < pages.size(); ++i) {
+          if (ends[i] == Lsn()) in_place.push_back(pages[i]);
+        }
+        pages = std::move(in_place);
+      }
+      AlignedBuffer& buffer = task_local<Copies>().buffer;
+      for (std::span<const PageId> rest = pages, some; !rest.empty(); rest = rest.subspan(some.size())) {
+        const GapPace::Turn turn = pace_.begin();
+        some = rest.first(std::min(rest.size(), turn.pages));
+        TRY(copy_once_there_is_room(some, pass, buffer.span()));
+        TRY(pace_.give_way(turn, stop_));
+      }
+      return {};
+    });
+  }
+
+  // In sorted batches, on several threads.
+  Result<> for_all_lacking(const std::function<Result<>(std::vector<PageId>)>& visit) const {
+    Mutex mutex;
+    Cursor next;
     std::atomic<bool> failed = false;
     return parallel_for("gap-filler", kThreads, kThreads, [&](std::size_t) -> Result<> {
-      const AlignedBuffer buffer(kBatchPages * kPageBytes);
       while (!failed) {
-        const std::vector<PageId> pages = next_batch(pass);
+        MutexLock lock(mutex);
+        std::vector<PageId> pages = take_lacking(next);
+        lock.unlock();
         if (pages.empty()) break;
-        if (Result<> copied = copy_once_there_is_room(pages, pass, buffer.span()); !copied) {
+        if (Result<> done = visit(std::move(pages)); !done) {
           failed = true;
-          return copied;
+          return done;
         }
       }
       return {};
     });
   }
 
-  std::vector<PageId> next_batch(Pass pass) {
-    const auto is_value = [this](PageId page) {
-      return parts_.files->version_of(page).value_or(PageVersion()).logged;
-    };
+  std::vector<PageId> take_lacking(Cursor& next) const {
+    const std::size_t most = std::max(pace_.begin().pages, kLeastAskedPages);
     std::vector<PageId> pages;
-    const MutexLock lock(mutex_);
-    while (next_.range < changed_.size() && pages.size() < kBatchPages) {
-      if (next_.page == changed_[next_.range].count) {
-        next_ = {.range = next_.range + 1};
+    while (next.range < changed_.size() && pages.size() < most) {
+      if (next.page == changed_[next.range].count) {
+        next = {.range = next.range + 1};
         continue;
       }
-      const PageId page = changed_[next_.range].first + next_.page++;
-      if (gap_.lacks(page) && (pass == Pass::kValues || !is_value(page))) pages.push_back(page);
+      const PageId page = changed_[next.range].first + next.page++;
+      if (gap_.lacks(page)) pages.push_back(page);
     }
     return pages;
   }
@@ -100,9 +171,9 @@ class GapFill {
   // Through frames, so that the one writer of pages keeps its rules for these too.
   Result<> copy(std::span<const PageId> pages, Pass pass, ByteSpan buffer) {
     TRY(fault_point("gap.batch"));
-    TRY(leave_room_for_writes(pages));
+    TRY(leave_room_for_writes(TRY(bytes_to_place(*parts_.files, pages))));
     set_disk_urgency(Urgency::kCatchingUp);
-    TRY(parts_.gap_copies->read(source_, pages, buffer));
+    TRY(parts_.gap_copies->read(*source_, pages, buffer));
     for (std::size_t done = 0; done < pages.size();) {
       const auto some = pages.subspan(done, std::min(parts_.merger.batch_pages(), pages.size() - done));
       const bool keeps = pass == Pass::kTrees && parts_.table.has_room();
@@ -115,8 +186,7 @@ class GapFill {
   }
 
   // A standby without room holds the shard's writes back.
-  Result<> leave_room_for_writes(std::span<const PageId> pages) const {
-    const std::uint64_t bytes = TRY(bytes_to_place(*parts_.files, pages));
+  Result<> leave_room_for_writes(std::uint64_t bytes) const {
     const ReservedDisk disk = TRY(tightest_disk(control_.data_dir(), LogOptions().reserve_bytes));
     if (bytes == 0 || disk.free_bytes > disk.reserve_bytes + bytes) return {};
     return fail(ErrorCode::kDiskFull, "the disk of {} has no room for the pages that changed",
@@ -150,35 +220,32 @@ class GapFill {
     return pages;
   }
 
-  struct Cursor {
-    std::size_t range = 0;
-    std::uint64_t page = 0;
-  };
-
   Control& control_;
   PageCache::Parts& parts_;
   Gap& gap_;
-  PageSource& source_;
+  PageSource& primary_;
+  PageSource* source_ = &primary_;  // Of all that no reader waits for.
+  const FillAids& aids_;
+  GapPace pace_;
   const std::stop_token stop_;
   std::vector<PageRange> changed_;
-  Mutex mutex_;
-  Cursor next_ GUARDED_BY(mutex_);
 };
 
 }  // namespace
 
 Result<std::uint64_t> fill_gap(Control& control, PageCache& cache, PageSource& primary,
                                const std::function<Lsn()>& archived, const std::stop_token& stop,
-                               const AfterListing& after_listing) {
+                               const FillAids& aids) {
   PageCache::Parts& parts = cache.parts();
   if (parts.base.gap() == nullptr) return 0;
-  TRY(GapFill(control, parts, primary, stop).run(archived, after_listing));
+  TRY(GapFill(control, parts, primary, aids, stop).run(archived));
   return parts.gap_copies->bytes_copied();
 }
 
 std::uint64_t bytes_in_gap_of(PageCache& cache) {
   const Gap* const gap = cache.parts().base.gap();
-  return gap != nullptr ? gap->pages_left() * kPageBytes : 0;
+  if (gap == nullptr || gap->awaits_archive()) return 0;
+  return std::max<std::uint64_t>(gap->pages_left(), 1) * kPageBytes;
 }
 
 Lsn newest_copy_in(PageCache& cache) {

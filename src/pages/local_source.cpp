@@ -1,5 +1,6 @@
 #include "pages/local_source.h"
 
+#include "log/kept/pack.h"
 #include "pages/parts.h"
 
 namespace tideline {
@@ -147,6 +148,31 @@ Result<Lsn> LocalSource::read(std::span<const PageId> pages, ByteSpan into) {
     newest = std::max(newest, page_position(&into[i * kPageBytes]));
   TRY(wait_until_settled(newest));
   return newest;
+}
+
+// In the order in which a change moves: frames, pending edits, files.
+Result<std::vector<Lsn>> LocalSource::logged_at(std::span<const PageId> pages) {
+  TRY(await_whole());
+  std::vector<Lsn> ends(pages.size());
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    if (const PagePin pin = parts_.table.find(pages[i]); pin && pin.frame().dirty()) continue;
+    if (parts_.pending.holds(pages[i])) continue;
+    const PageVersion version = TRY(parts_.files->version_of(pages[i]));
+    if (version.logged && version.exact) ends[i] = version.position;
+  }
+  return ends;
+}
+
+Result<std::vector<ByteView>> LocalSource::read_records(std::span<const Lsn> ends, ByteSpan into) {
+  std::vector<ByteView> records(ends.size());
+  const Lsn settled = parts_.position.settled().get();
+  TRY(parts_.logged.kept().read(ends, Urgency::kCatchingUp, [&](std::size_t index, const Record& record) {
+    const ByteView stored = stored_bytes(record);
+    if (record.end > settled || stored.size() > into.size()) return;
+    records[index] = {into.data(), stored.copy(into.data(), stored.size())};
+    into = into.subspan(stored.size());
+  }));
+  return records;
 }
 
 // Reads the page again with its writers held off, to tell damage from a write in progress.

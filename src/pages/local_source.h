@@ -16,6 +16,8 @@ class LocalSource final : public PageSource {
   Result<CopyStart> begin(Lsn at_least) override;
   Result<std::vector<PageRange>> changed_since(Lsn since) override;
   Result<Lsn> read(std::span<const PageId> pages, ByteSpan into) override;
+  Result<std::vector<Lsn>> logged_at(std::span<const PageId> pages) override;
+  Result<std::vector<ByteView>> read_records(std::span<const Lsn> ends, ByteSpan into) override;
   Result<std::vector<Digest>> digest(PageRange range) override;
 
  private:

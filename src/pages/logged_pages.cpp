@@ -86,6 +86,20 @@ bool LoggedPages::replay_without_frame(const LoggedEdit& logged) {
   return true;
 }
 
+// Whatever else takes a page out of the gap holds one of these two latches. A later version is thus never
+// replaced. Patches that are yet to be read hold no later edit, since the source has applied all of those.
+bool LoggedPages::take_from_gap(const PagePin& pin, Lsn end) {
+  const WriteLatch latch(pin);
+  PendingEdits::Slot slot(pending_, pin.id());
+  Gap& gap = *base_.gap();
+  if (pin.frame().loaded() || !gap.lacks(pin.id()) || (slot.bytes() != 0 && slot.newest() > end))
+    return false;
+  if (!files_.positions().record_logged(pin.id(), end)) return false;
+  slot.forget();
+  gap.note_filled(pin.id());
+  return true;
+}
+
 Result<> LoggedPages::list_needed(const Visit& visit, const std::stop_token& stop) {
   return files_.positions().list_logged(visit, stop);
 }

@@ -34,6 +34,11 @@ class LoggedPages final : public RecordOwner {
   // Replays an edit that suits(). False if it must be applied to a frame.
   [[nodiscard]] bool replay_without_frame(const LoggedEdit& logged);
 
+  // For a page of the gap, whose last change before this node's log is the kept record that ends there. False
+  // if it has left the gap, or has later edits.
+  [[nodiscard]] bool take_from_gap(const PagePin& pin, Lsn end);
+
+  [[nodiscard]] KeptLog& kept() const { return kept_; }
   [[nodiscard]] Result<> list_needed(const Visit& visit, const std::stop_token& stop) override;
   [[nodiscard]] bool is_catching_up() const override;
   [[nodiscard]] std::uint64_t count() const { return count_; }

@@ -45,6 +45,17 @@ class PageSource {
   // Fills `into` (direct-I/O aligned, kPageBytes each) and gives a saved position that no page is past.
   [[nodiscard]] virtual Result<Lsn> read(std::span<const PageId> pages, ByteSpan into) = 0;
 
+  // For each page, the end of the kept record that stands for it with all its changes, or else zero.
+  [[nodiscard]] virtual Result<std::vector<Lsn>> logged_at(std::span<const PageId> pages) {
+    return std::vector<Lsn>(pages.size());
+  }
+  // Those records as they are stored, which callers verify. One that has gone is empty. The others lie in
+  // `into`, in any order and without gaps. It has room for the largest of each.
+  [[nodiscard]] virtual Result<std::vector<ByteView>> read_records(std::span<const Lsn> ends,
+                                                                   ByteSpan /*into*/) {
+    return std::vector<ByteView>(ends.size());
+  }
+
   struct Digest {
     Lsn position;
     std::uint64_t hash;  // Of the body.

@@ -85,6 +85,27 @@ auto SpreadPages::from_primary_unless_damaged(const Ask& ask) -> Answer<Ask> {
   return answer;
 }
 
+// A standby goes on serving when it follows another primary, so it is asked for its history afterwards.
+template <class Ask>
+auto SpreadPages::from_any_of_this_history(const Ask& ask) -> Answer<Ask> {
+  const auto ask_and_check = [&](PageSource& standby) -> Answer<Ask> {
+    auto answer = ask(standby);
+    if (answer && TRY(standby.begin(promised_)).history != history_)
+      return fail(ErrorCode::kUnavailable, "the source changed timeline");
+    return answer;
+  };
+  if (auto answer = from_standby(ask_and_check)) return *std::move(answer);
+  return from_primary_unless_damaged(ask);
+}
+
+Result<std::vector<Lsn>> SpreadPages::logged_at(std::span<const PageId> pages) {
+  return from_any_of_this_history([&](PageSource& source) { return source.logged_at(pages); });
+}
+
+Result<std::vector<ByteView>> SpreadPages::read_records(std::span<const Lsn> ends, ByteSpan into) {
+  return from_any_of_this_history([&](PageSource& source) { return source.read_records(ends, into); });
+}
+
 // The answer is small, and the primary's memory usually reaches back furthest.
 Result<std::vector<PageRange>> SpreadPages::changed_since(Lsn since) {
   TRY(begin_primary());
@@ -93,6 +114,7 @@ Result<std::vector<PageRange>> SpreadPages::changed_since(Lsn since) {
 
 Result<Lsn> SpreadPages::read(std::span<const PageId> pages, ByteSpan into) {
   const auto read_all = [&](PageSource& source) { return source.read(pages, into); };
+  if (trusts_standbys_) return from_any_of_this_history(read_all);
   const std::optional<PageRange> range = prefers_primary_ ? std::nullopt : dense_range(pages);
   const std::optional<Result<Lsn>> sent = range ? from_standby(read_all) : std::nullopt;
   if (!range || !sent) return from_primary_unless_damaged(read_all);

@@ -21,10 +21,15 @@ class SpreadPages final : public PageSource {
   Result<CopyStart> begin(Lsn at_least) override;
   Result<std::vector<PageRange>> changed_since(Lsn since) override;
   Result<Lsn> read(std::span<const PageId> pages, ByteSpan into) override;
+  Result<std::vector<Lsn>> logged_at(std::span<const PageId> pages) override;
+  Result<std::vector<ByteView>> read_records(std::span<const Lsn> ends, ByteSpan into) override;
   Result<std::vector<Digest>> digest(PageRange range) override;
 
   // Before the first call. The standbys then serve only what the primary has damaged.
   void prefer_primary() { prefers_primary_ = true; }
+  // Before the first call, if all standbys serve and the reader's pages are merely old. Any of those could be
+  // elected at any moment, so its page then counts as it is.
+  void trust_standbys() { trusts_standbys_ = true; }
   // No standby had a page, and the primary gave kCorrupt.
   [[nodiscard]] bool primary_is_damaged() const { return primary_is_damaged_; }
 
@@ -42,6 +47,8 @@ class SpreadPages final : public PageSource {
   std::optional<Answer<Ask>> from_standby(const Ask& ask);
   template <class Ask>
   Answer<Ask> from_primary_unless_damaged(const Ask& ask);
+  template <class Ask>
+  Answer<Ask> from_any_of_this_history(const Ask& ask);
   // Gives a saved position that no replacement is past.
   [[nodiscard]] Result<Lsn> replace_differing(PageRange range, std::span<const PageId> pages,
                                               ByteSpan copies);
@@ -51,6 +58,7 @@ class SpreadPages final : public PageSource {
   PageSource& primary_;
   const History history_;
   bool prefers_primary_ = false;
+  bool trusts_standbys_ = false;
   std::atomic<Lsn> promised_;  // The latest replay start that begin() gave.
   std::atomic<bool> primary_begun_ = false;
   std::atomic<bool> primary_is_damaged_ = false;

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "base/memory.h"
+#include "log/record.h"
 #include "pages/page.h"
 #include "pages/vacant.h"
 #include "runtime/sync.h"
@@ -14,9 +15,17 @@ namespace tideline {
 namespace {
 
 // 2 and 3 are retired.
-enum Request : MessageType { kBegin = 1, kDigest = 4, kChangedInBrief = 5, kReadInBrief = 6 };
+enum Request : MessageType {
+  kBegin = 1,
+  kDigest = 4,
+  kChangedInBrief = 5,
+  kReadInBrief = 6,
+  kLoggedAt = 7,  // Only a node with a gap asks for these two, so every member knows them.
+  kReadRecords = 8,
+};
 
 constexpr std::size_t kPagesPerRead = 1024;
+constexpr std::size_t kRecordsPerRead = kPagesPerRead * kPageBytes / kMostValueRecordBytes;
 constexpr std::uint64_t kPagesPerDigest = 16'384;
 constexpr Duration kAnswerTime = 60s;
 
@@ -111,6 +120,23 @@ Result<> put_back_free(std::span<const PageId> pages, std::span<const LeftOut> l
   return {};
 }
 
+// Where a record lies in the bulk.
+struct Place {
+  std::uint32_t offset;
+  std::uint32_t size;
+};
+
+// Gives the part of `bulk` that they fill.
+ByteSpan put_places(std::span<const ByteView> records, ByteSpan bulk, Encoder& out) {
+  std::size_t used = 0;
+  for (const ByteView record : records) {
+    const std::size_t offset = record.empty() ? 0 : record.data() - bulk.data();
+    out.put(Place{static_cast<std::uint32_t>(offset), static_cast<std::uint32_t>(record.size())});
+    used = std::max(used, offset + record.size());
+  }
+  return bulk.first(used);
+}
+
 Result<> answer(PeerConnection& connection, PageSource& source, std::uint64_t service_id,
                 const Message& request, ByteSpan buffer) {
   Decoder in(request.payload);
@@ -134,6 +160,14 @@ Result<> answer(PeerConnection& connection, PageSource& source, std::uint64_t se
     Encoder out(reply);
     out.put(TRY(source.read(pages, bulk)));
     bulk = leave_out_free(pages, bulk, out);
+  } else if (request.type == kLoggedAt && in.rest().size() <= kPagesPerRead * sizeof(PageId)) {
+    const auto pages = TRY(decode_all<PageId>(in.rest()));
+    const std::vector<Lsn> ends = TRY(source.logged_at(pages));
+    reply = bytes_of_all<Lsn>(ends);
+  } else if (request.type == kReadRecords && in.rest().size() <= kRecordsPerRead * sizeof(Lsn)) {
+    const auto ends = TRY(decode_all<Lsn>(in.rest()));
+    Encoder out(reply);
+    bulk = put_places(TRY(source.read_records(ends, buffer)), buffer, out);
   } else if (request.type == kDigest && in.rest().size() == sizeof(PageRange)) {
     const auto range = in.get<PageRange>();
     if (range.count > kPagesPerDigest) return malformed();
@@ -184,6 +218,23 @@ class PooledPages final : public RemotePages {
         return fail(whole.error().context("reading pages from " + node_.to_string()));
     }
     return newest;
+  }
+
+  Result<std::vector<Lsn>> logged_at(std::span<const PageId> pages) override {
+    const auto ends = TRY(decode_all<Lsn>(TRY(call(kLoggedAt, bytes_of_all(pages)))));
+    if (ends.size() != pages.size()) return malformed();
+    return ends;
+  }
+
+  Result<std::vector<ByteView>> read_records(std::span<const Lsn> ends, ByteSpan into) override {
+    const auto places = TRY(decode_all<Place>(TRY(call(kReadRecords, bytes_of_all(ends), &into))));
+    if (places.size() != ends.size()) return malformed();
+    std::vector<ByteView> records;
+    for (const auto [offset, size] : places) {
+      if (std::uint64_t{offset} + size > into.size()) return malformed();
+      records.push_back(view_of(into).substr(offset, size));
+    }
+    return records;
   }
 
   Result<std::vector<Digest>> digest(PageRange range) override {

@@ -58,7 +58,7 @@ struct NodeReport {
   Lsn start;                        // Of its log.
   Lsn replayed;                     // Its redo pointer, while its cache is closed.
   std::uint8_t strain_percent = 0;  // It leads, and the archive or replay has used so much of its slack.
-  std::uint64_t gap_bytes = 0;      // The pages that it has yet to copy, once it knows them.
+  std::uint64_t gap_bytes = 0;      // The pages that it has yet to copy and store.
   Names behind;                     // It leads, and these standbys are not current.
 
   Vitals vitals;

@@ -70,7 +70,8 @@ RejoinOutlooks RejoinPace::judge(Instant at, Lsn saved, std::span<const Returner
     const Rejoin begun{at, at, standby, saved};
     Rejoin& rejoin = rejoins_.try_emplace(standby.node, begun).first->second;
     // A node with a gap is current at once, and the work that may put it behind comes only then.
-    if (rejoin.over && (standby.lacking_bytes > 0 || (standby.excused && standby.may_hold_back))) rejoin = begun;
+    if (rejoin.over && (standby.lacking_bytes > 0 || (standby.excused && standby.may_hold_back)))
+      rejoin = begun;
     rejoin.over |= standby.current && standby.lacking_bytes == 0;
     if (!rejoin.over) outlooks[standby.node] = outlook_of(rejoin, standby, at, saved);
   }

@@ -26,7 +26,7 @@ struct Returner {
   Lsn replayed;
   std::uint64_t lacking_bytes = 0;  // Of the pages that it has yet to copy after a leap.
   bool current = false;
-  bool excused = false;  // By flow control, so nothing else keeps it from falling behind.
+  bool excused = false;       // By flow control, so nothing else keeps it from falling behind.
   bool may_hold_back = true;  // Not if it limps or is barred.
 };
 

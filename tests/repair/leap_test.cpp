@@ -3,8 +3,10 @@
 
 #include "log/old_log.h"
 #include "pages/gap_fill.h"
+#include "pages/parts.h"
 #include "pages/patches.h"
 #include "repair/missed_log.h"
+#include "repair/spread_pages.h"
 #include "runtime/fault.h"
 #include "runtime/promise.h"
 #include "support/page_load.h"
@@ -86,9 +88,9 @@ class Leaping : public testing::Test {
   // Gives the bytes that were copied all the same.
   std::uint64_t fill_with_edits() {
     return must(fill_gap(*node_.control, *node_.cache, primary_.cache->source(), Lsn::max, {},
-                         [this](std::span<const PageRange> changed) {
+                         {.after_listing = [this](std::span<const PageRange> changed) {
                            spared_ = take_missed_edits(*node_.cache, changed, *missed_, {});
-                         }));
+                         }}));
   }
 
   // Readers then get copies, and nobody else does.
@@ -196,6 +198,116 @@ TEST_F(Leaping, AWholeNodeHasNoOlderEditsOfACopiedPage) {
     for (const PageId page : patched)
       EXPECT_TRUE(page < changed.first || page >= changed.first + changed.count) << number_of(page);
   }
+}
+
+// Every page is a large value. The node has kept the first of each, and misses the second.
+class LeapingOverValues : public testing::Test {
+ protected:
+  static constexpr PageRange kValues{PageId{0}, 2000};
+  static constexpr PageOptions kOnlyAskedCheckpoints{.cache_bytes = 64 * kMiB, .redo_time = 24h};
+
+  LeapingOverValues() {
+    primary_.lead();
+    node_.follow(primary_);
+    put(kValues, 'a');
+    node_.catch_up_with(primary_);
+    must(node_.cache->checkpoint());
+    node_.close();
+    touch_pages(*primary_.cache, random_, {PageId{kValues.count}, 100}, 100'000);
+    put(kValues, 'b');
+    touch_pages(*primary_.cache, random_, {PageId{kValues.count}, 100}, 1000);
+    CHECK(primary_.log->saved().wait(primary_.log->end()));
+    must(primary_.cache->checkpoint());
+    node_.open_log();
+    OpenFolder folder(node_);
+    must(leap(folder, primary_.log->end()));
+    node_.open_cache();
+  }
+
+  void put(PageRange range, char filler) const {
+    for (PageId id = range.first; id < range.first + range.count; id = id + 1) {
+      const PagePin pin = must(primary_.cache->pin_new_value(id));
+      const WriteLatch page(pin);
+      Change change(*primary_.cache);
+      change.clear(page);
+      change.write(page, 0, kLargeValueMark + fmt::format("{};", number_of(id)) + Bytes(7000, filler));
+      change.commit();
+    }
+    CHECK(primary_.log->saved().wait(primary_.log->end()));
+  }
+
+  Result<std::uint64_t> fill(const FillAids& aids = {}) {
+    return fill_gap(*node_.control, *node_.cache, primary_.cache->source(), Lsn::max, {}, aids);
+  }
+
+  [[nodiscard]] bool is_logged(PageId page) const {
+    return must(node_.cache->parts().files->version_of(page)).logged;
+  }
+
+  void expect_the_primarys_pages_after_a_crash() {
+    node_.crash();
+    node_.follow(primary_);
+    node_.catch_up_with(primary_);
+    EXPECT_EQ(contents_of(*node_.cache, kValues.count + 100),
+              contents_of(*primary_.cache, kValues.count + 100));
+  }
+
+  static constexpr PageId kLast{kValues.count - 1};
+  std::mt19937_64 random_{1};
+  TestStorage primary_{kOnlyAskedCheckpoints};
+  TestStorage node_{kOnlyAskedCheckpoints};
+};
+
+TEST_F(LeapingOverValues, TheyStayLoggedAndACrashDoesNotHaveThemFetchedAgain) {
+  {
+    const ArmedFault crash("gap.before_sync", [] { return fail(ErrorCode::kIo, "it crashes"); });
+    ASSERT_FALSE(fill());
+  }
+  const std::uint64_t first = node_.cache->parts().gap_copies->bytes_copied();
+  EXPECT_TRUE(is_logged(kLast));
+  must(node_.cache->checkpoint());
+  node_.crash();
+  EXPECT_LT(must(fill()), first);
+  EXPECT_TRUE(is_logged(kLast));
+  expect_the_primarys_pages_after_a_crash();
+}
+
+TEST_F(LeapingOverValues, OneThatWasEditedAtItsSourceComesAsAPage) {
+  touch_pages(*primary_.cache, random_, {kLast, 1}, 1);
+  node_.follow(primary_);
+  node_.catch_up_with(primary_);
+  must(fill());
+  EXPECT_FALSE(is_logged(kLast));
+  expect_the_primarys_pages_after_a_crash();
+}
+
+TEST_F(LeapingOverValues, OneThatChangesWhileItsRecordIsOnItsWayKeepsThatChange) {
+  node_.follow(primary_);
+  std::once_flag once;
+  const ArmedFault meanwhile("gap.pack_written", [&] {
+    std::call_once(once, [&] {
+      touch_pages(*primary_.cache, random_, {PageId{kValues.count - 20}, 10}, 30);
+      put({PageId{kValues.count - 10}, 10}, 'c');
+      node_.catch_up_with(primary_);
+    });
+    return Result<>();
+  });
+  must(fill());
+  expect_the_primarys_pages_after_a_crash();
+}
+
+TEST_F(LeapingOverValues, AStandbyThatHasGoneOnToAnotherHistoryIsPassedOver) {
+  TestStorage standby(kOnlyAskedCheckpoints);
+  standby.follow(primary_);
+  standby.catch_up_with(primary_);
+  const std::array<PageSource*, 1> standbys{&standby.cache->source()};
+  SpreadPages pages(standbys, primary_.cache->source(), primary_.log->history());
+  pages.trust_standbys();
+  must(pages.begin(primary_.log->end()));
+  standby.lead();
+  touch_pages(*standby.cache, random_, kValues, 100);
+  must(fill({.choose_source = [&]() -> PageSource& { return pages; }}));
+  expect_the_primarys_pages_after_a_crash();
 }
 
 TEST(OldLog, IsReadAfterTheLogHasRestartedAndFilledNewSegments) {

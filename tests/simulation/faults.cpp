@@ -86,6 +86,7 @@ Faults::Faults(Shard& shard) : shard_(shard) {
     if (point == "pages.give_back_places") count("returns of logged pages' space");
     if (point == "gap.before_edits") count("gaps filled with edits");
     if (point == "gap.before_whole") count("gaps filled");
+    if (point == "gap.pack_installed") count("lots of values taken");
     if (point == "pages.merge") count("merges of pending edits");
     if (point == "checkpoint.patches_written") count("patch files written");
     if (point == "pages.read_patches") count("patch files read");

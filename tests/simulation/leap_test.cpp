@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::uint64_t kStockRows = 3000;   // More pages than the smallest cache holds.
 constexpr std::uint64_t kMovingRows = 2000;  // The others keep their patches through the leap.
+constexpr std::uint64_t kDeeds = 150;        // Large values, each of which repeats its row's seal.
 
 // A schedule of backups would expire a rollback's target.
 Shape shape_of(std::size_t nodes) {
@@ -28,6 +29,10 @@ class Leap {
         fmt::format("CREATE TABLE stock (id int PRIMARY KEY, amount bigint, filler text);"
                     "INSERT INTO stock SELECT id, 0, repeat('x', 700) FROM generate_series(0, {}) id",
                     kStockRows - 1));
+    script.sql(fmt::format(
+        "CREATE TABLE deeds (id int PRIMARY KEY, seal text, body text);"
+        "INSERT INTO deeds SELECT id, md5(''), repeat(md5(''), 220) FROM generate_series(1, {}) id",
+        kDeeds));
     world().at_fault_point = [this, usual = world().at_fault_point](std::string_view point) -> Result<> {
       if (point == "leap.by_size")
         return leapers.contains(Host::current()) ? fail(ErrorCode::kUnavailable, "small") : Result<>();
@@ -166,6 +171,11 @@ class Leap {
           "WHERE id = {2};",
           amount, dice().below(rows), dice().below(rows));
     }
+    if (moves > 10 || dice().one_in(8)) {
+      text += fmt::format(
+          "UPDATE deeds SET seal = md5('{0}'), body = repeat(md5('{0}'), 220) WHERE id % 50 = {1};",
+          dice().below(1'000'000), dice().below(50));
+    }
     TRY(TRY(Client::connect(host.config, 1s)).query(text + "COMMIT", 5s));
     return {};
   }
@@ -185,8 +195,19 @@ class Leap {
       if (all ? rows->at(0) != std::vector<std::string>{"0", std::to_string(kStockRows)} : rows->size() != 1)
         broken("mixed state", "n1 shows {} rows of stock, the first with {}", rows->size(),
                rows->empty() ? "" : rows->at(0).at(0));
+      if (dice().one_in(4)) check_deeds(*client, all ? 3 : 30);
       ++reads_;
     }
+  }
+
+  void check_deeds(Client& client, std::uint64_t one_in) const {
+    const auto wrong =
+        client.query(fmt::format("SELECT id FROM deeds WHERE id % {} = {} AND body <> repeat(seal, 220)",
+                                 one_in, dice().below(one_in)),
+                     10s);
+    if (!wrong) require_excusable(wrong.error(), old);
+    if (wrong && !wrong->empty())
+      broken("mixed state", "n1 shows another body for deed {}", wrong->at(0).at(0));
   }
 
   const Duration list_delay_ = dice().one_in(2) ? 0s : dice().between(0s, 2s);
@@ -296,9 +317,9 @@ TEST(Leap, ItLosesPowerAtAnyStep) {
   play_leap(3, [](Leap& leap) {
     for (int round = 0; round < 3; ++round) {
       constexpr std::array kSteps{
-          "gap.before_list", "gap.batch",        "pages.before_versions", "checkpoint.recorded",
-          "gap.before_sync", "gap.before_whole", "leap.before_restart",   "log.restart.before_removal",
-          "gap.before_edits"};
+          "gap.before_list",  "gap.batch",          "pages.before_versions", "checkpoint.recorded",
+          "gap.before_sync",  "gap.before_whole",   "leap.before_restart",   "log.restart.before_removal",
+          "gap.pack_written", "gap.pack_installed", "gap.before_edits"};
       const std::string_view step = dice().pick(kSteps);
       Script::power_off(leap.old);
       if (!step.starts_with("gap.") || dice().one_in(2)) leap.write_meanwhile();

@@ -5,12 +5,12 @@
 namespace tideline::simulation {
 namespace {
 
-constexpr std::array<std::string_view, 13> kSteps{
-    "leap.before_restart", "gap.before_list",         "gap.batch",
-    "gap.before_whole",    "rewind.planned",          "rewind.marked",
-    "rewind.batch_copied", "rewind.before_sync",      "rewind.before_cut",
-    "rewind.finished",     "catch_up.before_restart", "follow.before_stream",
-    "gap.before_edits"};
+constexpr std::array<std::string_view, 14> kSteps{
+    "gap.before_edits",        "gap.pack_installed",  "leap.before_restart",
+    "gap.before_list",         "gap.batch",           "gap.before_whole",
+    "rewind.planned",          "rewind.marked",       "rewind.batch_copied",
+    "rewind.before_sync",      "rewind.before_cut",   "rewind.finished",
+    "catch_up.before_restart", "follow.before_stream"};
 
 void cut_off(Shard& shard, Faults& faults, Host& host, Duration lasts) {
   std::vector<Machine*> others{&shard.etcd.machine};

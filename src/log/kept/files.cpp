@@ -226,6 +226,7 @@ Result<> KeptFiles::fit_to_log(Lsn log_start, Segments::Extent chain, Bin& bin) 
   for (const RecordFile& file : replaced) TRY(discard(folder_, file, bin));
   if (!replaced.empty()) TRY(sync_directory(folder_));
   for (const char* name : kUnfinishedPacks) TRY(bin.discard(folder_ / name));
+  for (const char* name : kArrivingPacks) TRY(bin.discard(folder_ / name));
   TRY(cut_kept_at(log_start, bin));
 
   MutexLock lock(mutex_);

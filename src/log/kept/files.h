@@ -93,6 +93,9 @@ class KeptFiles {
   [[nodiscard]] KeptStatistics statistics() const;
 
   static constexpr std::array kUnfinishedPacks{"pack.new", "pack-2.new", "pack-3.new"};
+  // See arrivals.h.
+  static constexpr std::array kArrivingPacks{"pack-a.new", "pack-b.new", "pack-c.new", "pack-d.new",
+                                             "pack-e.new", "pack-f.new", "pack-g.new", "pack-h.new"};
 
  private:
   static constexpr std::uint64_t kStretchBytes = 256 * kKiB;

@@ -75,7 +75,7 @@ std::vector<NodeReport> PeerWatch::reports() const {
 }
 
 template <class T>
-T PeerWatch::reported(const std::string& name, T NodeReport::*field) const {
+T PeerWatch::reported(const std::string& name, T NodeReport::* field) const {
   const std::scoped_lock lock(mutex_);
   for (const Link& link : links_) {
     if (link.member.name == name && answers(link)) return *link.report.*field;

@@ -44,7 +44,7 @@ class PeerWatch {
   [[nodiscard]] bool answers(const Link& link) const;
   // Empty unless it answered lately.
   template <class T>
-  [[nodiscard]] T reported(const std::string& name, T NodeReport::*field) const;
+  [[nodiscard]] T reported(const std::string& name, T NodeReport::* field) const;
 
   const Config& config_;
   Peers peers_;

@@ -36,6 +36,7 @@ class PageSources {
 
   [[nodiscard]] Sources sources() { return {*spread_, *remotes_.back()}; }
   void prefer_primary() { spread_->prefer_primary(); }
+  void trust_standbys() { spread_->trust_standbys(); }
   [[nodiscard]] bool primary_is_damaged() const { return spread_->primary_is_damaged(); }
 
  private:

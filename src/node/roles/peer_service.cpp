@@ -62,7 +62,8 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
     case Request::kProbe: {
       if (!message.payload.empty()) standing.led_under(Decoder(message.payload).get<std::uint64_t>());
       NodeReport report = standing.report();
-      if (const auto instance = service.replaying.borrow()) report.gap_bytes = bytes_in_gap_of(instance->cache());
+      if (const auto instance = service.replaying.borrow())
+        report.gap_bytes = bytes_in_gap_of(instance->cache());
       return encode(report, asker);
     }
     case Request::kFence:

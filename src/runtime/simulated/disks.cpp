@@ -77,7 +77,7 @@ class Disks final : public FileSystem {
     const Open& any = files_.at(transfers.front().file->descriptor());
     bool sound = reach(*any.mount);
     for (std::size_t step = 0; step <= transfers.size(); ++step) {
-      if (step == early) sound = sound && work(any, transfers.size() * 2 * kDirectAlignment);
+      if (step == early) sound = sound && work(any, bytes_to_charge(*any.disk, transfers));
       const std::size_t index = (first + step) % transfers.size();
       if (step < transfers.size()) results[index] = sound ? transfer_now(transfers[index], writing) : -1;
     }
@@ -222,14 +222,22 @@ class Disks final : public FileSystem {
       scheduler_.sleep_until(std::min(resumes(), scheduler_.time() + 200ms));
     return scheduler_.time() >= mount.failing_until;
   }
+  static std::uint64_t bytes_to_charge(const Disk& disk, std::span<const Transfer> transfers) {
+    if (disk.bytes_per_second == 0) return transfers.size() * 2 * kDirectAlignment;
+    std::uint64_t bytes = 0;
+    for (const Transfer& transfer : transfers) {
+      for (const iovec& part : transfer.parts) bytes += part.iov_len;
+    }
+    return bytes;
+  }
   bool work(const Open& open, std::uint64_t bytes) {
     const Duration usual = open.disk->latency + open.disk->slowness.at(scheduler_.time());
     const Duration takes =
         dice().one_in(200) ? dice().spread(usual, usual + 30ms) : dice().between(usual / 2, usual);
     Time begins = scheduler_.time();
     if (Disk& disk = *open.disk; disk.bytes_per_second != 0) {
-      begins = disk.busy_until =
-          std::max(begins, disk.busy_until) + std::chrono::microseconds(bytes * 1'000'000 / disk.bytes_per_second);
+      begins = disk.busy_until = std::max(begins, disk.busy_until) +
+                                 std::chrono::microseconds(bytes * 1'000'000 / disk.bytes_per_second);
     }
     scheduler_.sleep_until(begins + takes + std::chrono::microseconds(bytes / kBytesPerMicrosecond));
     return reach(*open.mount);

@@ -5,6 +5,7 @@
 #include "node/common/time_limit.h"
 #include "node/config/settings.h"
 #include "node/duties/page_vetting.h"
+#include "node/roles/page_sources.h"
 #include "pages/gap_fill.h"
 #include "repair/leap.h"
 #include "repair/missed_log.h"
@@ -107,6 +108,18 @@ void fill_with_edits(const FollowingNode& node, PageCache& cache, std::span<cons
   missed.release(TimeLimit(node.config.failover_timeout / 4, stop).token());
 }
 
+// Best those that no commit waits for.
+std::vector<Member> standbys_to_fill_from(const FollowingNode& node, const LeaderLink& link,
+                                          const std::stop_token& stop) {
+  const ShardRecord record = *node.links.records.known();
+  const Canvass answers =
+      node.links.peers->canvass(record.members, {.patience = node.config.failover_timeout / 10}, stop);
+  std::vector<Member> standbys = standbys_to_copy_from(record, answers.reports, link.primary());
+  const auto is_sync = [&](const Member& member) { return record.is_sync(member.name); };
+  if (!std::ranges::all_of(standbys, is_sync)) std::erase_if(standbys, is_sync);
+  return standbys;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<MissedLog>> leap_if_far_behind(const FollowingNode& node, const LeaderLink& link,
@@ -154,8 +167,17 @@ Task start_filling_gap(const FollowingNode& node, const LeaderLink& link, std::s
     const auto primary = RemotePages::at(node.links.peers->self(), peer_route(node.config, link.leader()));
     const OnStop interrupt(stop, [&] { primary->interrupt(); });
     for (Backoff pause(10ms, 500ms); !stop.stop_requested(); sleep_for(pause.next(), stop)) {
-      const Result<std::uint64_t> copied =
-          fill_gap(node.storage.control(), cache, *primary, archived, stop, try_edits);
+      std::optional<PageSources> sources;
+      const auto choose_source = [&]() -> PageSource& {
+        sources.emplace(node.config, node.links.peers->self(), standbys_to_fill_from(node, link, stop),
+                        link.leader(), link.primary(), stop);
+        sources->trust_standbys();
+        return sources->sources().pages;
+      };
+      const Result<std::uint64_t> copied = fill_gap(node.storage.control(), cache, *primary, archived, stop,
+                                                    {.heard_saved = [&link] { return link.heard_saved(); },
+                                                     .choose_source = choose_source,
+                                                     .after_listing = try_edits});
       if (copied) {
         report_info("gap.closed", "this node is whole again, after copying {} MiB of pages", *copied / kMiB);
         return node.service.note_whole(*copied);
