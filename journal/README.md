@@ -17,6 +17,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Flow control](flow-control.md) | To admit only what replay, checkpoints and the archive can carry |
 | [Serve first](serve-first.md) | A returning node skips the log that it missed, and copies pages while it serves |
 | [Edits first](edits-first.md) | It takes that log's edits in place of scattered pages, and so leaps after any absence |
+| [Filling a gap](filling-a-gap.md) | Who sends the pages, at what pace, and large values as records |
 | [A deadline for a rejoin](rejoin-deadline.md) | How far writes slow down for a standby that returns |
 | [One feature level](feature-level.md) | When a shard may use new formats; tagged fields in messages |
 | [Row notes](row-notes.md) | How changed rows get into the log for the stream of changes, and what that costs |

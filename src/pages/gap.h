@@ -14,7 +14,7 @@
 namespace tideline {
 
 // The pages that may lack changes, because the node has leapt over log. Their files and patches say nothing,
-// and they come from the primary. It is kept in memory only, so every opening of the cache starts with all
+// and they come from other nodes. It is kept in memory only, so every opening of the cache starts with all
 // pages in doubt. A page only ever leaves it. Thread-safe.
 class Gap {
  public:

@@ -1,0 +1,60 @@
+# Filling a gap
+
+## Problem
+
+A node that [serves first](serve-first.md) was whole little sooner than one that replays, and its readers and the payers waited five to ten times as long as usual.
+The primary sent the whole fill, and nothing paced it. In [one drill of three](drill-0.7.0.md#the-failed-run) the node never caught up.
+
+## The failed drill
+
+Its logs are lost, so the cause is inferred from what it printed, and from a simulation.
+
+- The node took logins, so it had been current. [The deadline](rejoin-deadline.md) let go of a standby for good at that moment, and a node that leaps is current before its fill begins.
+- The fill then shared the disk with the live log, and the node limped. Flow control excuses a standby that limps, and one that is far behind. So nothing held writes back.
+- The other four nodes had 13.5 GiB of kept log each. Their budget is 14.5 KiB a record, so that is about 950,000 records: the 500,000 receipts, and 11 s of replaced ones.
+  A standby that is read may hold clean-up back by 10 s. So that is a result of the lag. The returning node's own collector was not the cause, since its files were not in memory.
+
+Simulated disks can now have a bandwidth. In `RejoinDeadline.OnASlowDiskAFillGivesWayToTheLogAndEndsInTime`, a node with 7 MiB/s fills 39 MiB beside 5 MiB/s of log.
+
+| Change | Why |
+|---|---|
+| Pages that are lacking count as backlog, and those that are copied as intake. A rejoin lasts until the node is current and whole | One formula then serves with and without a gap |
+| A standby that flow control has excused begins a new rejoin | Otherwise one long stall leaves it to no rule at all |
+| After each batch the fill waits for replay, and sizes the next so that both take 200 ms | The log can fall behind without bound, and the gap only shrinks. The fill no longer makes its own node limp |
+
+The two rules stay apart. Flow control keeps a lag within seconds, and the deadline works a backlog off in minutes. They share only the excuse.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Standbys send pages, and the primary confirms them by digests | [Slower than the primary alone](serve-first.md#measured) |
+| **Standbys outside the sync set send them, unconfirmed** | Chosen. A standby that serves could be elected at any moment, so its pages are trusted already. Readers' misses still go to the primary, which has the most in memory |
+| No sync for each batch (c0416b98) | It would be safe for the fill's own writes of pages that changed after the gap's start, since a crash has those listed again. Not needed now: those syncs were for large values |
+| **A large value comes as its record, and goes into a pack** | Chosen. It is read and written in order, stays logged, and leaves no place to give back later. A record that the node has kept is not fetched, even after a crash |
+| Skip values that are free | Not built. A free page is still the same on every node. Those that replay has replaced are skipped, and so are those that it is about to |
+
+## The argument
+
+The [earlier one](serve-first.md#the-argument) needs two things of a source: it has applied *C*, and under this node's history. A primary closes its cache when its role ends, but a standby keeps its cache under the next primary.
+After an accepted loss it could thus send pages of another history. So it is asked for its history again after each answer.
+
+A page becomes logged here only if its source has no frame with a change, no pending edit, and an exact logged version. It looks in that order, which is the way that a change moves.
+
+- The record is verified here by its own checksum, and is in a synced pack before any version names it.
+- The pack is installed, and the versions are set, while no collection runs. If one has taken those positions meanwhile, the pages are copied.
+- A page with a later pending edit is copied too. One that replay has cleared has left the gap, under the same latches.
+- The version is past the gap's start, so a crash has the page listed again. It is before the redo pointer, so a rollback to before it looks at versions, and takes the page back.
+
+## Wrong guesses
+
+Each of these made the simulated node miss its deadline, or fall seconds behind.
+
+- **A rejoin is over when no page is left.** The last syncs took 3 s on a disk that the released writes had filled again. The node now reports one page until it is whole, unless it waits for the archive.
+- **A batch may grow by a quarter after each prompt one.** Eight threads end at once, so that was sixfold in a round, before any delay showed.
+- **Each thread may take 512 pages, and pace them.** At the end one thread was left, with the smallest batches.
+
+## Not done
+
+- If a fill is slow for a reason that the log has no part in, such as its source, writes are still held for it, within the floor and twice the deadline.
+- A node that limps with its fill at rest holds nothing back, and may never catch up. `status` calls it late.
