@@ -34,6 +34,9 @@ class Gap {
   void note_filled(PageId page);
   // Only these pages have changed since from().
   void narrow_to(std::span<const PageRange> changed);
+  // How many of the listed pages are no large values.
+  void note_tree_pages(std::uint64_t count) { tree_pages_ = count; }
+  [[nodiscard]] std::uint64_t tree_pages() const { return tree_pages_; }
   // Whether every page is copied, and the log that was skipped is yet to be archived.
   void set_awaits_archive(bool awaits) { awaits_archive_ = awaits; }
   [[nodiscard]] bool awaits_archive() const { return awaits_archive_; }
@@ -57,6 +60,7 @@ class Gap {
   const Lsn from_;
   std::atomic<bool> open_;
   std::atomic<bool> awaits_archive_ = false;
+  std::atomic<std::uint64_t> tree_pages_ = 0;
   std::atomic<Lsn> newest_copy_;
   Fetch fetch_;
 

@@ -52,9 +52,11 @@ class GapFill {
         }))
       return fail(ErrorCode::kUnavailable, "the source names pages that cannot exist");
     if (aids_.choose_source) TRY(begin(*(source_ = &aids_.choose_source())));
+    std::vector<LackingValue> values = TRY(find_values());
     // They go to different files, and the values need not wait for the patches.
-    TRY(parallel_for("gap-filler", 2, 2,
-                     [this](std::size_t part) { return part == 0 ? fill_trees() : fill_values(); }));
+    TRY(parallel_for("gap-filler", 2, 2, [&](std::size_t part) {
+      return part == 0 ? fill_trees() : fill_values(std::move(values));
+    }));
     TRY(copy_all(Pass::kRest));
     if (gap_.pages_left() > 0)
       return fail(ErrorCode::kUnavailable, "the source has left out {} pages", gap_.pages_left());
@@ -84,19 +86,25 @@ class GapFill {
   }
 
   // Replay brings those that are newer than this node's log.
-  Result<> fill_values() {
-    if (!parts_.logged.in_use()) return {};
-    const Lsn log_start = parts_.log.start();
+  Result<std::vector<LackingValue>> find_values() {
+    const Lsn keepable = parts_.logged.in_use() ? parts_.log.start() : Lsn();
     Mutex mutex;
     std::vector<LackingValue> values;
-    TRY(for_all_lacking([&](std::span<const PageId> pages) -> Result<> {
+    std::uint64_t others = 0;
+    TRY(for_all_lacking(GapPace::kMostPages, [&](std::span<const PageId> pages) -> Result<> {
       const std::vector<Lsn> ends = TRY(source_->logged_at(pages));
       const MutexLock lock(mutex);
       for (std::size_t i = 0; i < pages.size(); ++i) {
-        if (gap_.from() < ends[i] && ends[i] <= log_start) values.push_back({ends[i], pages[i]});
+        if (ends[i] == Lsn()) ++others;
+        if (gap_.from() < ends[i] && ends[i] <= keepable) values.push_back({ends[i], pages[i]});
       }
       return {};
     }));
+    gap_.note_tree_pages(others);
+    return values;
+  }
+
+  Result<> fill_values(std::vector<LackingValue> values) {
     const Result<> taken = take_values(parts_, *source_, std::move(values), pace_,
                                        std::bind_front(&GapFill::leave_room_for_writes, this), stop_);
     // Some of them may still have their places as pages.
@@ -104,7 +112,7 @@ class GapFill {
   }
 
   Result<> copy_all(Pass pass) {
-    return for_all_lacking([&](std::vector<PageId> pages) -> Result<> {
+    return for_all_lacking(kLeastAskedPages, [&](std::vector<PageId> pages) -> Result<> {
       if (pass == Pass::kTrees) {
         const std::vector<Lsn> ends = TRY(source_->logged_at(pages));
         std::vector<PageId> in_place;
@@ -125,14 +133,15 @@ class GapFill {
   }
 
   // In sorted batches, on several threads.
-  Result<> for_all_lacking(const std::function<Result<>(std::vector<PageId>)>& visit) const {
+  Result<> for_all_lacking(std::size_t least,
+                           const std::function<Result<>(std::vector<PageId>)>& visit) const {
     Mutex mutex;
     Cursor next;
     std::atomic<bool> failed = false;
     return parallel_for("gap-filler", kThreads, kThreads, [&](std::size_t) -> Result<> {
       while (!failed) {
         MutexLock lock(mutex);
-        std::vector<PageId> pages = take_lacking(next);
+        std::vector<PageId> pages = take_lacking(next, std::max(pace_.begin().pages, least));
         lock.unlock();
         if (pages.empty()) break;
         if (Result<> done = visit(std::move(pages)); !done) {
@@ -144,8 +153,7 @@ class GapFill {
     });
   }
 
-  std::vector<PageId> take_lacking(Cursor& next) const {
-    const std::size_t most = std::max(pace_.begin().pages, kLeastAskedPages);
+  std::vector<PageId> take_lacking(Cursor& next, std::size_t most) const {
     std::vector<PageId> pages;
     while (next.range < changed_.size() && pages.size() < most) {
       if (next.page == changed_[next.range].count) {

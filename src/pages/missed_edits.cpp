@@ -136,7 +136,8 @@ Result<std::uint64_t> take_missed_edits(PageCache& cache, std::span<const PageRa
   PageCache::Parts& parts = cache.parts();
   Gap& gap = *parts.base.gap();
   CHECK(log.from() == gap.from() && log.to() == parts.position.opened_at);
-  const bool log_is_less = kCostOfLogByte * log.to().bytes_since(log.from()) < gap.pages_left() * kPageBytes;
+  // Large values are fetched either way.
+  const bool log_is_less = kCostOfLogByte * log.to().bytes_since(log.from()) < gap.tree_pages() * kPageBytes;
   if (!log_is_less && fault_point("gap.edits_by_size")) return 0;
   TRY(fault_point("gap.by_edits"));
   std::deque<EditShare> shares;
