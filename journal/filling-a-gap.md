@@ -46,6 +46,32 @@ A page becomes logged here only if its source has no frame with a change, no pen
 - A page with a later pending edit is copied too. One that replay has cleared has left the gap, under the same latches.
 - The version is past the gap's start, so a crash has the page listed again. It is before the redo pointer, so a rollback to before it looks at versions, and takes the page back.
 
+## Measured
+
+`bench/rejoin.py` in turn with 0.6.0, on 32 cores that ran nothing else: five nodes, 2 million accounts, 40,000 payments a second, 10 s away. The gap was 4.4 to 5.1 GB of log.
+The payers kept their rate, every read was right, and all nodes' books and pages agreed afterwards. The changes were measured only together.
+
+| The node | Program | Serves, s | Whole, s | Its readers' p99; usual, ms | Payers' p99; before, ms |
+|---|---|--:|--:|--:|--:|
+| On the disk | 0.6.0 | 16.0 | 16.4 | | 47; 1,654 |
+| | This | 1.14 | 7.9 | 10.9; 5.3 | 59; 639 |
+| | This | 1.25 | 7.7 | 10.0; 4.6 | 13; 6.5 |
+| In memory | 0.6.0 | 4.8 | 5.1 | | 47; 5.9 |
+| | This | 0.43 | 4.3 | 67; 4.3 | 66; 8.0 |
+| | This | 1.61 | 5.5 | 281; 3.8 | 289; 5.6 |
+| | This, by edits | 1.15 | 7.9 | 148; 3.5 | 219; 6.0 |
+| | This, by edits | 3.46 | 12.9 | 957; 4.6 | 456; 163 |
+
+Where the payers were slow before, they had a backlog, as from when the node with the disk led. The last three rows are one run, during which the host withheld 43 core-seconds.
+
+**On the disk it is whole in just under half of 0.6.0's time, and its readers wait about twice as long as usual. In memory it misses every target.**
+There nothing slows the fill but replay, and all five nodes share the processors and the kernel's allocator of memory. That is a guess, since no profile was taken.
+
+In the two rounds by edits, the changed pages were just more bytes than the log, but two thirds of them were large values, which come either way. Those no longer count in that choice. That was not measured again.
+
+**Roofline.** 3.5 GB are copied: about 2.2 of records, and the trees. A link of 25 Gbit/s takes 1.3 s for that beside the live log. A disk that writes 1 GB/s has 0.66 left, and takes 5.3 s.
+The fill itself ran for about 6 s on the disk, and 3.2 s at best in memory. So 2 s takes fewer bytes, or a disk of 2.5 GB/s.
+
 ## Wrong guesses
 
 Each of these made the simulated node miss its deadline, or fall seconds behind.
