@@ -82,5 +82,6 @@ Each of these made the simulated node miss its deadline, or fall seconds behind.
 
 ## Not done
 
+- The simulation above misses its 20 s at up to half of its seeds, and is disabled. In the one that was traced, writes were at the floor from the first moment, and 8 MiB were left. For ten seconds other work took the disk, and a turn of 300 ms did not help.
 - If a fill is slow for a reason that the log has no part in, such as its source, writes are still held for it, within the floor and twice the deadline.
 - A node that limps with its fill at rest holds nothing back, and may never catch up. `status` calls it late.
