@@ -25,7 +25,7 @@ class TwoSites : public testing::Test {
     CHECK(shard.second.log->saved().wait(shard.second.log->end()));
     Presence::Primary primary = primary_on(shard.second);
     primary.takes_over = true;
-    promoted = shard.start_presence(std::move(primary));
+    promoted = shard.start_presence(primary);
     CHECK(eventually([&] {
       const std::vector<Pulse> pulses = must(read_pulses(repository, {}));
       return !pulses.empty() && term_of(pulses.back().timeline()) > 0;
