@@ -39,24 +39,34 @@ Edits cannot be the one way. Readers need copies until all edits have come. So d
 
 ## Measured
 
-Single runs on a machine with three times as much work as cores, so trust the bytes and not the times. Three nodes in memory, 3 million accounts in 1.5 GiB of cache, 12,000 payments a second without receipts, 15 s away, with `bench/rejoin.py`.
-In the first round of a run, the node's own log still holds the end of the load.
+Single runs of `bench/rejoin.py` and `bench/sparse.py` on 32 cores, with three nodes. Up to four shards ran side by side.
 
-| Round | The gap is filled by | Skipped log, MiB | Pages listed; copied, MiB | Serves; whole, s |
-|---|---|--:|--:|--:|
-| First | Edits | 857 | 2,480; 1,228 | 0.48; 5.8 |
-| Second | Pages | 277 | 2,432; 2,450 | 0.24; 3.3 |
+| The old primary | Payments a second | Serves, s | Whole, s |
+|---|--:|--:|--:|
+| 60 s away, in memory; 12.4 GiB of log skipped, and 3.9 GiB of pages copied | 25,000 | 1.23 | 5.3 |
+| With 1.1 GB of diverged pages, on its disk | 20,000 | 1.6 | 5.3 |
+| On a sparse 2 TiB, on the disk; it rewinds 43,000 pages, and skips 211 MiB | None | 1.2 | 2.1 |
 
-A source in memory on the same machine sends pages at 1 GB a second, which no source on a busy disk would.
+Five minutes away, and 0.6.0 after 60 s, were **not measured**: together those runs took all memory.
 
-On a sparse shard of 64 GiB whose old primary missed 142 MiB of small updates, the edits left 2 of 158 MiB to copy. It served after 0.8 s, and was whole after 1.8 s.
-Before these changes, a rewind of 171 MB on a sparse 2 TiB served after 2.2 s, without load.
+The two fills, with 4 million accounts in memory, 3 GiB of cache, 15 s away, and 40,000 payments a second without receipts. The node skips 1 GiB of log, which changes 3.3 GiB of pages.
+
+| | Pages copied, MiB | Serves, s | Whole, s | Its readers' p99, ms | Payers' p99, ms |
+|---|--:|--:|--:|--:|--:|
+| By edits | 622 | 0.22 | 5.4 | 90 | 5.7 |
+| By pages | 3,384 | 0.29 | 2.5 | 8 | 7.4 |
+| 0.6.0, by replay | 0 | 1.4 | 1.7 | 1.4 | 6.7 |
+
+**So the edits lost there, and both fills are whole later than replay.** The node sorted 280 MiB of log a second, and a source in memory sent 2.4 GiB of pages. The node now gives the edits up unless the pages are eight times as many bytes. That rule was not timed.
+
+With pages of nine times the log, on a crowded machine, the edits left 88 MiB to copy in place of 2,450. The node was whole after 3.0 s in place of 3.3, and the payers' p99 was 9 ms in place of 19.
+At 2 TB the pages are twenty times the edits, and come from a busy disk over a link. The gain there is arithmetic only.
 
 ## Wrong guesses
 
 - **Nothing else would copy those pages meanwhile.** The first run spared 470 of 2,477 MiB, and was whole later than by pages. The warmer loads each page that replay changes, and so fetched them from the primary. It now leaves the gap alone.
-- **A byte of log costs what a byte of a page does.** Sorting 259 MiB of row edits took 1.5 core-seconds, much as replay would. So the pages must be twice the log.
-- **Diverged pages would have to join the gap.** With 1.0 GB of them the node served after 0.96 s, in memory and under 15,000 payments a second. It would need a durable list or a version that says "void", and would remove nothing:
+- **A byte of edits costs what two of a page do.** It costs eight. Four threads each decode all edits, and each edit is stored twice. Why that is three times slower than replay was not found.
+- **Diverged pages would have to join the gap.** With 1 GB of them the node serves in 1.6 s as it is, and in memory it took 0.96 s. It would need a durable list or a version that says "void", and would remove nothing:
   a rollback, and a node that may not leap, still copy first. Not built.
 
 ## Other choices

@@ -8,7 +8,8 @@
 namespace tideline {
 
 // A stretch of a node's log that stays readable when the log restarts past it. It has the segments open, and
-// while it lasts the bin neither reuses nor shortens a file. So keep it only briefly.
+// while it lasts the bin neither reuses nor shortens a file. So keep it only briefly. It must
+// not outlive the Control.
 class OldLog final : public LogSource {
  public:
   // The caller holds that log, up to the restart. Fails if it takes too many files.

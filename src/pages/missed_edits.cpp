@@ -9,8 +9,9 @@ namespace tideline {
 namespace {
 
 constexpr std::size_t kEditShares = 4;
-// Sorting a byte of log by page takes about as long as copying so many of a page.
+// What takes as long as copying so many bytes of pages: reading one of log, and sorting one of edits by page.
 constexpr std::uint64_t kCostOfLogByte = 2;
+constexpr double kCostOfEditByte = 8;
 
 // The missed edits of every fourth group of pages, until all have come. They take their memory from the
 // pending edits'. For one thread.
@@ -29,6 +30,7 @@ class EditShare {
       const auto position = in.get<Lsn>();
       const std::optional<Edit> edit = Edit::decode(in);
       if (!edit) return fail(ErrorCode::kUnavailable, "the missed edits came malformed");
+      reached_ = position;
       if (!is_mine(edit->page)) continue;
       const bool has_room = memory_ < lent_ + room / kEditShares;
       if (!has_room && position < middle)
@@ -38,6 +40,8 @@ class EditShare {
     count_memory();
     return {};
   }
+
+  [[nodiscard]] Lsn reached() const { return reached_; }
 
   // Gives how many pages have left the gap.
   std::uint64_t make_pending(std::span<const PageRange> changed, Gap& gap) {
@@ -116,6 +120,7 @@ class EditShare {
   PageCache::Parts& parts_;
   const std::size_t index_;
   boost::unordered_flat_map<std::uint64_t, Group> groups_;
+  Lsn reached_;
   Group current_;
   std::optional<std::uint64_t> current_number_;
   std::size_t memory_ = 0;
@@ -137,17 +142,26 @@ Result<std::uint64_t> take_missed_edits(PageCache& cache, std::span<const PageRa
   Gap& gap = *parts.base.gap();
   CHECK(log.from() == gap.from() && log.to() == parts.position.opened_at);
   // Large values are fetched either way.
-  const bool log_is_less = kCostOfLogByte * log.to().bytes_since(log.from()) < gap.tree_pages() * kPageBytes;
-  if (!log_is_less && fault_point("gap.edits_by_size")) return 0;
+  const bool by_size = fault_point("gap.edits_by_size").has_value();
+  if (by_size && kCostOfLogByte * log.to().bytes_since(log.from()) >= gap.pages_left() * kPageBytes) return 0;
   TRY(fault_point("gap.by_edits"));
   std::deque<EditShare> shares;
   for (std::size_t index = 0; index < kEditShares; ++index) shares.emplace_back(parts, index);
   const Lsn middle = log.from() + log.to().bytes_since(log.from()) / 2;
-  const auto take = [&](std::span<const Bytes> lists) {
-    return parallel_for("gap-filler", kEditShares, kEditShares, [&](std::size_t index) -> Result<> {
+  double thin_bytes = 0;
+  const auto take = [&](std::span<const Bytes> lists) -> Result<> {
+    TRY(parallel_for("gap-filler", kEditShares, kEditShares, [&](std::size_t index) -> Result<> {
       for (const Bytes& thin : lists) TRY(shares[index].add(thin, middle));
       return {};
-    });
+    }));
+    // Only now does it show how much of the log is edits.
+    for (const Bytes& thin : lists) thin_bytes += static_cast<double>(thin.size());
+    const Lsn reached = shares.front().reached();
+    const double to_come = thin_bytes * static_cast<double>(log.to().bytes_since(reached)) /
+                           static_cast<double>(reached.bytes_since(log.from()) + 1);
+    if (by_size && kCostOfEditByte * to_come > static_cast<double>(gap.pages_left() * kPageBytes))
+      return fail(ErrorCode::kTooLarge, "the edits are so many that copying takes less time");
+    return {};
   };
   TRY(log.read(take, stop));
   TRY(fault_point("gap.before_edits"));

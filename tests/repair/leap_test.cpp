@@ -49,10 +49,29 @@ class ListsOneMore final : public PageSource {
   PageSource& source_;
 };
 
+// Its first edits come so often that the rest would take longer than the pages.
+class DenseLog final : public MissedLog {
+ public:
+  explicit DenseLog(std::unique_ptr<MissedLog> log) : log_(std::move(log)) {}
+  Lsn from() const override { return log_->from(); }
+  Lsn to() const override { return log_->to(); }
+  Result<> read(const Take& take, const std::stop_token& stop) override {
+    return log_->read(
+        [&](std::span<const Bytes> lists) {
+          return lists.empty() ? Result<>() : take(std::vector<Bytes>(30, lists.front()));
+        },
+        stop);
+  }
+  void release(const std::stop_token& stop) override { log_->release(stop); }
+
+ private:
+  std::unique_ptr<MissedLog> log_;
+};
+
 class Leaping : public testing::Test {
  protected:
   // Every page has a patch. Most change again in the gap, in the same places.
-  Leaping() {
+  explicit Leaping(bool reserves_log = false) {
     primary_.lead();
     node_.follow(primary_);
     change(kEveryPage);
@@ -64,8 +83,10 @@ class Leaping : public testing::Test {
     change(kMoving);
     node_.open_log();
     CHECK(!node_.control->state().patches.empty());
-    missed_ = must(reserve_missed_log(*node_.control, *node_.log, primary_.log->end(),
-                                      std::bind_front(&Leaping::ask, this), {}));
+    if (reserves_log) {
+      missed_ = must(reserve_missed_log(*node_.control, *node_.log, primary_.log->end(),
+                                        std::bind_front(&Leaping::ask, this), {}));
+    }
     OpenFolder folder(node_);
     must(leap(folder, primary_.log->end()));
     node_.open_cache();
@@ -90,6 +111,7 @@ class Leaping : public testing::Test {
     return must(fill_gap(*node_.control, *node_.cache, primary_.cache->source(), Lsn::max, {},
                          {.after_listing = [this](std::span<const PageRange> changed) {
                            spared_ = take_missed_edits(*node_.cache, changed, *missed_, {});
+                           missed_.reset();  // It must not outlive the control file, which a crash closes.
                          }}));
   }
 
@@ -117,6 +139,11 @@ class Leaping : public testing::Test {
   Result<std::uint64_t> spared_;
 };
 
+class LeapingWithEdits : public Leaping {
+ protected:
+  LeapingWithEdits() : Leaping(true) {}
+};
+
 TEST_F(Leaping, ReadersGetEveryPageBeforeTheNodeIsWhole) {
   const Task filler = supply_readers();
   change(kMoving);
@@ -131,7 +158,7 @@ TEST_F(Leaping, OnlyThePagesThatChangedAreCopiedAndTheOthersKeepTheirPatches) {
   expect_the_primarys_pages();
 }
 
-TEST_F(Leaping, TheMissedEditsGoBetweenThePatchesAndTheLiveOnesInPlaceOfCopies) {
+TEST_F(LeapingWithEdits, TheMissedEditsGoBetweenThePatchesAndTheLiveOnesInPlaceOfCopies) {
   change(kMoving);
   node_.follow(primary_);
   node_.catch_up_with(primary_);
@@ -142,10 +169,18 @@ TEST_F(Leaping, TheMissedEditsGoBetweenThePatchesAndTheLiveOnesInPlaceOfCopies) 
   expect_the_primarys_pages();
 }
 
-TEST_F(Leaping, WithoutOneSliceOfTheMissedLogEveryPageIsCopied) {
+TEST_F(LeapingWithEdits, WithoutOneSliceOfTheMissedLogEveryPageIsCopied) {
   answer_to_lose_ = 3;
   EXPECT_GT(fill_with_edits(), kMoving.count * 9 / 10 * kPageBytes);
   EXPECT_TRUE(fails_with(spared_, ErrorCode::kUnavailable));
+  expect_the_primarys_pages();
+}
+
+TEST_F(LeapingWithEdits, PagesAreCopiedOnceTheirEditsProveSlower) {
+  missed_ = std::make_unique<DenseLog>(std::move(missed_));
+  EXPECT_GT(fill_with_edits(), kMoving.count * 9 / 10 * kPageBytes);
+  ASSERT_FALSE(spared_);
+  EXPECT_TRUE(spared_.error().message.contains("less time")) << spared_.error().message;
   expect_the_primarys_pages();
 }
 
