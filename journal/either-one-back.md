@@ -16,4 +16,6 @@ After a reboot, or on an older folder, the election waits as before.
 
 - The memory must be a tmpfs. On a disk the note could go back together with the log, so a `TIDELINE_RUN_DIR` there leaves nothing.
 - Our first sketch let the successor's flushes write the same word. One that ran on an older folder would then have lowered it, and after a second crash that folder would have passed.
-- The successor still counts as a suspect where etcd may have forgotten a change, so those waits are unchanged.
+- The successor still counts as a suspect where etcd may have forgotten a change, but that was not enough. In a shard of four, the repository's notices clear two suspects, and a standby that only restarts gives none.
+  In the simulator one ran on another machine, saved a payment, and came back to the first on an older disk while etcd went back: the election lost that payment. Such an election now needs etcd's own word, or the primary.
+- The sketched nodes lose a write if the last flush is not noted, or if a living process bequeaths. In 200,000 schedules they lost none without the test of trust, or of the predecessor's name; a unit test holds the name.

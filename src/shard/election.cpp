@@ -38,16 +38,18 @@ bool holds_bequest(const ShardRecord& record, const NodeReport& report) {
 }
 
 // Fencing any other incarnation does not stop the one that the primary counts, unless it has replaced that.
-bool vouches_alone(const ShardRecord& record, const NodeReport* report) {
-  if (report == nullptr) return false;
-  if (holds_bequest(record, *report)) return true;
-  if (!report->trusted) return false;
+bool is_recorded_or_heir(const ShardRecord& record, const NodeReport* report) {
+  if (report == nullptr || !report->trusted) return false;
   const Incarnation recorded = record.seat(report->name).incarnation;
   // `recover-etcd` and `rollback` name a primary before it has led.
   if (recorded == Incarnation::kNone && report->name == record.primary) return true;
   const auto& [timeline, lineage] = report->inheritance;
   return recorded == report->incarnation ||
          (timeline == record.timeline && std::ranges::count(lineage, recorded) > 0);
+}
+
+bool vouches_alone(const ShardRecord& record, const NodeReport* report) {
+  return is_recorded_or_heir(record, report) || vouches_only_by_bequest(record, report);
 }
 
 // Whether it can flush log of that history without copying pages first.
@@ -115,6 +117,10 @@ LogTip tip_of(const ShardRecord& record, const NodeReport& report) {
     }
   }
   return {report.history.timeline_until(end), end};
+}
+
+bool vouches_only_by_bequest(const ShardRecord& record, const NodeReport* report) {
+  return report != nullptr && holds_bequest(record, *report) && !is_recorded_or_heir(record, report);
 }
 
 Names still_needed(const ShardRecord& record, Reports reports, const Names& lost) {
@@ -332,7 +338,7 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
   }
   // Only its own machine can tell whether it is back on an older folder.
   if (record.growing && self != record.primary && mandate != Mandate::kAcceptDataLoss &&
-      !vouches_alone(record, report_of(reports, record.primary))) {
+      !is_recorded_or_heir(record, report_of(reports, record.primary))) {
     return wait_because(
         fmt::format("waiting for {} to lead, since it saved writes alone; if it cannot, run `tideline "
                     "failover --accept-data-loss`",

@@ -19,7 +19,6 @@ using LogNeeds = std::map<std::string, Lsn>;
 
 using Notices = std::set<std::uint64_t>;  // See notice.h.
 
-// A node's answer to a probe or a fence.
 // An earlier process of the node on the same machine. That was trusted, is dead, and acknowledged nothing
 // past `flushed`.
 struct Bequest {
@@ -28,6 +27,7 @@ struct Bequest {
   bool operator==(const Bequest&) const = default;
 };
 
+// A node's answer to a probe or a fence.
 struct NodeReport {
   std::string name;
   Incarnation incarnation{};
@@ -84,6 +84,9 @@ using Reports = std::span<const NodeReport>;
 
 // Leaves out rivals of the recorded timeline, and newer ones. Those hold no saved write, or see outdates().
 [[nodiscard]] LogTip tip_of(const ShardRecord& record, const NodeReport& report);
+
+// Whether only a bequest shows that the node has all that its recorded process saved.
+[[nodiscard]] bool vouches_only_by_bequest(const ShardRecord& record, const NodeReport* report);
 
 // Step 3: the nodes that must still answer before the best of `reports` is known to hold every saved
 // byte. Empty when it is. One whose disk an operator has declared `lost` counts as if it answered empty.

@@ -39,6 +39,15 @@ std::uint64_t count_suspects(const ShardRecord& record, const Names& members, Re
   return silent + (may_be_older && !record.departed_lost ? 1 : 0);
 }
 
+// A later process of a sync standby joins without a notice. It may have run on another machine, and saved
+// more with the primary than the bequest says.
+bool may_have_run_elsewhere(const ShardRecord& record, Reports reports) {
+  return report_of(reports, record.primary) == nullptr &&
+         std::ranges::any_of(record.sync_set, [&](const std::string& name) {
+           return vouches_only_by_bequest(record, report_of(reports, name));
+         });
+}
+
 }  // namespace
 
 bool is_named(const ShardRecord& record, const NodeReport& report) {
@@ -70,6 +79,7 @@ Doubt doubt_about(const ShardRecord& record, const Seat& asker, Reports reports,
   const std::uint64_t suspects = count_suspects(record, members, reports, restarts);
   if (suspects <= 1 || members.size() == 1 || still_leads(record, asker, reports)) return Doubt::kNone;
   if (suspects >= kNoticeWitnesses || !can_rely_on_notices(record)) return Doubt::kUntilHeard;
+  if (restarts == Restarts::kSuspect && may_have_run_elsewhere(record, reports)) return Doubt::kUntilHeard;
 
   const bool savers_may_have_elected =
       members.size() <= kNoticeWitnesses && count_suspects(record, savers_of(record), reports, restarts) > 1;

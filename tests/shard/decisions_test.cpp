@@ -125,6 +125,22 @@ TEST(Election, AnIncarnationThatHasReplacedTheRecordedOneVouchesForItOnceItHasCa
   EXPECT_THAT(still_needed(record, reports), ElementsAre("n1"));
 }
 
+TEST(Election, ABequestCountsOnlyFromTheRecordedProcessAndForALogThatHasItAll) {
+  ShardRecord record = five_nodes();
+  record.incarnations["n3"] = Incarnation{1};
+  const auto needed_with = [&](const Bequest& bequest, Lsn owed = {}) {
+    std::vector reports{standby("n2", 90), restarted("n3", 80)};
+    reports[1].bequest = bequest;
+    reports[1].owed = owed;
+    return still_needed(record, reports);
+  };
+  EXPECT_THAT(needed_with({Incarnation{1}, {kFirst, Lsn(80)}}), IsEmpty());
+  EXPECT_THAT(needed_with({Incarnation{2}, {kFirst, Lsn(80)}}), ElementsAre("n1"));
+  EXPECT_THAT(needed_with({Incarnation{1}, {kFirst, Lsn(81)}}), ElementsAre("n1"));
+  EXPECT_THAT(needed_with({Incarnation{1}, {kSecond, Lsn(80)}}), ElementsAre("n1"));
+  EXPECT_THAT(needed_with({Incarnation{1}, {kFirst, Lsn(80)}}, Lsn(81)), ElementsAre("n1"));
+}
+
 TEST(Election, DoesNotCountARebuiltNodeForLogThatItStillLacks) {
   std::vector<NodeReport> reports = {restarted("n1", 0, {}), standby("n2", 70), restarted("n3", 50)};
   reports[2].owed = Lsn(80);

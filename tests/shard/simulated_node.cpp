@@ -18,6 +18,21 @@ Lsn Shard::flushed_by(const Tenure& tenure, const Seat& seat) const {
              : Lsn();
 }
 
+void Shard::begin_bequest(SimulatedNode& node, Timeline timeline, Lsn trusted_from) const {
+  node.machines.front() = {{seat_of(node).incarnation, {timeline, end_of(node.disk.log)}}, trusted_from};
+}
+
+void Shard::note_flush(SimulatedNode& node) const {
+  Bequest& left = node.machines.front().left;
+  if (left.from == seat_of(node).incarnation && keeps(Omission::kBequeathingTheLastFlush))
+    left.flushed.end = end_of(node.disk.log);
+}
+
+void Shard::inherit(SimulatedNode& node) {
+  const auto& [left, trusted_from] = node.machines.front();
+  if (left.flushed.end >= trusted_from) node.memory.inherited = left;
+}
+
 NodeReport Shard::report(const SimulatedNode& node) const {
   return {.name = node.name,
           .incarnation = seat_of(node).incarnation,
@@ -28,7 +43,8 @@ NodeReport Shard::report(const SimulatedNode& node) const {
           .owed = keeps(Omission::kReportingOwedLog) ? node.disk.owed : Lsn(),
           .trusted = node.memory.allegiance.trusted(),
           .sound = !node.disk.unusable,
-          .leading = node.memory.tenure || node.memory.campaign};
+          .leading = node.memory.tenure || node.memory.campaign,
+          .bequest = node.memory.inherited};
 }
 
 void Shard::stop_turn(SimulatedNode& node) {
@@ -166,6 +182,7 @@ void Shard::greet(SimulatedNode& node, const Stream& stream, const History& hist
   if (!adopt(node, history, recorded)) return;
   if (rebuilt) node.disk.owed = log_end;
   node.memory.stream = stream;
+  begin_bequest(node, stream.timeline, log_end);
   allegiance.connected(keeps(Omission::kFlushingBeforeTrust) ? log_end : Lsn());
   acknowledge(node);
 }
@@ -181,6 +198,7 @@ void Shard::receive(SimulatedNode& node) {
 
 void Shard::acknowledge(SimulatedNode& node) {
   const Stream stream = *node.memory.stream;
+  note_flush(node);
   node.memory.allegiance.flushed(end_of(node.disk.log));
   if (node.memory.allegiance.trusted()) node.disk.owed = {};
   if (node.memory.allegiance.trusted() && keeps(Omission::kFlushingBeforeTrust) &&
@@ -219,6 +237,7 @@ void Shard::write(SimulatedNode& node) {
   Records& shipped = shipped_[node.memory.tenure->timeline.id];
   shipped.push_back(node.memory.tenure->timeline.id);
   if (calm_ || below(4) != 0) node.disk.log = shipped;
+  note_flush(node);
   if (!calm_ && below(8) == 0) node.disk.ceiling = end_of(node.disk.log);
   raise_saved(node);
 }
@@ -271,6 +290,7 @@ void Shard::record_timeline(SimulatedNode& node) {
   if (record.timeline == tenure.timeline) {
     tenure.sync.emplace(record.sync_seats());
     if (record.sync_set.empty()) tenure.saved = tenure.started;
+    begin_bequest(node, tenure.timeline, {});
     node.memory.allegiance.became_primary();
     found_again(node);
     return raise_saved(node);

@@ -1,6 +1,7 @@
 // The state of the simulation. simulated_node.cpp has what nodes do; simulation.cpp has the world.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -65,6 +66,13 @@ struct Memory {
   std::optional<Campaign> campaign;
   std::optional<Tenure> tenure;
   std::optional<Stream> stream;
+  Bequest inherited;
+};
+
+// What outlasts a process, but not a reboot.
+struct MachineMemory {
+  Bequest left;
+  Lsn trusted_from;
 };
 
 struct SimulatedNode {
@@ -75,11 +83,12 @@ struct SimulatedNode {
   Disk disk;
   Disk old_disk;
   Memory memory;
+  std::array<MachineMemory, 2> machines;  // It runs on the first.
 };
 
 class Shard {
  public:
-  Shard(std::uint64_t seed, Omission omission);
+  Shard(std::uint64_t seed, Omission omission, Bequests bequests);
   Outcome run();
 
  private:
@@ -107,6 +116,9 @@ class Shard {
 
   // The nodes.
   NodeReport report(const SimulatedNode& node) const;
+  void begin_bequest(SimulatedNode& node, Timeline timeline, Lsn trusted_from) const;
+  void note_flush(SimulatedNode& node) const;
+  static void inherit(SimulatedNode& node);
   void promise(SimulatedNode& node, Timeline timeline);
   void stop_turn(SimulatedNode& node);
   void learn(SimulatedNode& node, const ShardRecord& record);
@@ -132,13 +144,14 @@ class Shard {
 
   std::mt19937_64 random_;
   const Omission omission_;
+  const Bequests bequests_;
   bool calm_ = false;
   std::deque<SimulatedNode> nodes_;  // The members, and then perhaps a twin of one.
   SimulatedNode* twin_ = nullptr;
   const bool draws_twin_ = below(4) == 0;
   // As under a record that version 0.2.1 wrote. Only trust then tells a restarted node from the one that was
   // counted.
-  const bool goes_by_names_ = !draws_twin_ && below(2) == 0;
+  const bool goes_by_names_ = !draws_twin_ && bequests_ == Bequests::kNone && below(2) == 0;
   ShardRecord etcd_;
   std::vector<std::function<void()>> in_flight_;
   std::map<std::uint64_t, Records> shipped_;  // By timeline id; it outlives the primary, as packets do.

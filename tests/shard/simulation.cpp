@@ -46,8 +46,8 @@ bool starts_with(const Records& log, const Records& prefix) {
 
 }  // namespace
 
-Shard::Shard(std::uint64_t seed, Omission omission)
-    : random_(seed), omission_(omission), nodes_(2 + below(4)) {
+Shard::Shard(std::uint64_t seed, Omission omission, Bequests bequests)
+    : random_(seed), omission_(omission), bequests_(bequests), nodes_(2 + below(4)) {
   for (std::size_t i = 0; i < nodes_.size(); ++i) {
     nodes_[i].name = fmt::format("n{}", i + 1);
     nodes_[i].memory.incarnation = ++next_id_;
@@ -73,6 +73,7 @@ void Shard::copy_folder(SimulatedNode& node) {
     for (SimulatedNode& each : nodes_) each.has_address = each.has_address != (each.name == twin_->name);
   } else if (draws_twin_ && lost_disk_ == nullptr && !node.disk.unusable && !etcd_.sync_set.empty()) {
     twin_ = &nodes_.emplace_back(SimulatedNode{.name = node.name, .has_address = false, .disk = node.disk});
+    if (!keeps(Omission::kBequeathingOnlyWhenDead)) twin_->machines = node.machines;
     restart(*twin_);
     ++outcome_.twins;
   }
@@ -121,6 +122,12 @@ void Shard::deliver_one() {
 void Shard::restart(SimulatedNode& node) {
   node.up = true;
   node.memory = {.incarnation = ++next_id_};
+  if (bequests_ == Bequests::kLeft) {
+    if (below(4) == 0) std::ranges::reverse(node.machines);
+    if (below(4) == 0) node.old_disk = node.disk;
+    if (below(8) == 0) node.machines.front() = {};
+    inherit(node);
+  }
   // Beyond the assumptions, a second disk may go where both losses can be seen. The shard may then wait.
   const bool second = lost_disk_ != nullptr && lost_disk_ != &node && lost_disk_was_empty_ &&
                       second_lost_disk_ == nullptr && below(2) == 0;
@@ -289,6 +296,8 @@ Outcome Shard::run() {
   return outcome_;
 }
 
-Outcome run(std::uint64_t seed, Omission omission) { return Shard(seed, omission).run(); }
+Outcome run(std::uint64_t seed, Omission omission, Bequests bequests) {
+  return Shard(seed, omission, bequests).run();
+}
 
 }  // namespace tideline::model

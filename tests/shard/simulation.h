@@ -29,7 +29,12 @@ enum class Omission : std::uint8_t {
   kRecordingIncarnations,
   kKeepingLogInAResync,
   kReportingOwedLog,
+  kBequeathingTheLastFlush,
+  kBequeathingOnlyWhenDead,
 };
+
+// With kLeft, each node has two machines, which it moves between and which now and then reboot.
+enum class Bequests : bool { kNone, kLeft };
 
 struct Outcome {
   std::optional<std::string> violation;
@@ -40,6 +45,6 @@ struct Outcome {
   std::uint64_t twins = 0;
 };
 
-Outcome run(std::uint64_t seed, Omission omission);
+Outcome run(std::uint64_t seed, Omission omission, Bequests bequests);
 
 }  // namespace tideline::model

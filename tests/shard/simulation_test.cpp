@@ -15,7 +15,7 @@ std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
   return text != nullptr ? std::stoull(text) : otherwise;
 }
 
-TEST(Simulation, LosesNoSavedWriteAndAlwaysRecovers) {
+void run_schedules(Bequests bequests) {
   const std::uint64_t schedules = from_environment("TIDELINE_SCHEDULES", 3000);
   const std::uint64_t first = from_environment("TIDELINE_FIRST_SEED", 0);
   std::atomic<std::uint64_t> elections = 0;
@@ -23,7 +23,7 @@ TEST(Simulation, LosesNoSavedWriteAndAlwaysRecovers) {
   std::atomic<std::uint64_t> lost_disks = 0;
   std::atomic<std::uint64_t> twins = 0;
   const Result<> all = parallel_for("simulation", cpu_count(), schedules, [&](std::size_t index) -> Result<> {
-    const Outcome outcome = run(first + index, Omission::kNone);
+    const Outcome outcome = run(first + index, Omission::kNone, bequests);
     if (outcome.violation) return fail(ErrorCode::kInvalid, "seed {}: {}", first + index, *outcome.violation);
     elections += outcome.elections;
     changes += outcome.sync_set_changes;
@@ -40,17 +40,22 @@ TEST(Simulation, LosesNoSavedWriteAndAlwaysRecovers) {
   EXPECT_GT(twins, schedules / 20);
 }
 
+TEST(Simulation, LosesNoSavedWriteAndAlwaysRecovers) { run_schedules(Bequests::kNone); }
+
+TEST(Simulation, DoesSoWithBequestsToo) { run_schedules(Bequests::kLeft); }
+
 struct Case {
   const char* name;
   Omission omission;
   std::uint64_t first_seed = 0;  // Spares the search where few schedules notice.
+  Bequests bequests = Bequests::kNone;
 };
 
 class Omitting : public testing::TestWithParam<Case> {};
 
 TEST_P(Omitting, IsCaught) {
   for (std::uint64_t seed = GetParam().first_seed; seed < 200'000; ++seed) {
-    if (const Outcome outcome = run(seed, GetParam().omission); outcome.violation) {
+    if (const Outcome outcome = run(seed, GetParam().omission, GetParam().bequests); outcome.violation) {
       fmt::print("seed {}: {}\n", seed, *outcome.violation);
       return;
     }
@@ -58,24 +63,26 @@ TEST_P(Omitting, IsCaught) {
   FAIL() << "no schedule noticed";
 }
 
-INSTANTIATE_TEST_SUITE_P(Simulation, Omitting,
-                         testing::Values(Case{"RecordingBeforeCounting", Omission::kRecordingBeforeCounting},
-                                         Case{"WaitingBeforeDropping", Omission::kWaitingBeforeDropping},
-                                         Case{"CountingBothSetsInDoubt", Omission::kCountingBothSetsInDoubt},
-                                         Case{"StoppingAtAFence", Omission::kStoppingAtAFence},
-                                         Case{"ReportingInEveryState", Omission::kReportingInEveryState},
-                                         Case{"DistrustAfterRestart", Omission::kDistrustAfterRestart},
-                                         Case{"FlushingBeforeTrust", Omission::kFlushingBeforeTrust},
-                                         Case{"ReadingEtcdBeforeFollowing",
-                                              Omission::kReadingEtcdBeforeFollowing},
-                                         Case{"PromisingByFollowing", Omission::kPromisingByFollowing, 35000},
-                                         Case{"RankingByTimeline", Omission::kRankingByTimeline},
-                                         Case{"RecordingBeforeSaving", Omission::kRecordingBeforeSaving},
-                                         Case{"ConfirmingReads", Omission::kConfirmingReads},
-                                         Case{"RecordingIncarnations", Omission::kRecordingIncarnations},
-                                         Case{"KeepingLogInAResync", Omission::kKeepingLogInAResync},
-                                         Case{"ReportingOwedLog", Omission::kReportingOwedLog}),
-                         [](const testing::TestParamInfo<Case>& test) { return test.param.name; });
+INSTANTIATE_TEST_SUITE_P(
+    Simulation, Omitting,
+    testing::Values(Case{"RecordingBeforeCounting", Omission::kRecordingBeforeCounting},
+                    Case{"WaitingBeforeDropping", Omission::kWaitingBeforeDropping},
+                    Case{"CountingBothSetsInDoubt", Omission::kCountingBothSetsInDoubt},
+                    Case{"StoppingAtAFence", Omission::kStoppingAtAFence},
+                    Case{"ReportingInEveryState", Omission::kReportingInEveryState},
+                    Case{"DistrustAfterRestart", Omission::kDistrustAfterRestart},
+                    Case{"FlushingBeforeTrust", Omission::kFlushingBeforeTrust},
+                    Case{"ReadingEtcdBeforeFollowing", Omission::kReadingEtcdBeforeFollowing},
+                    Case{"PromisingByFollowing", Omission::kPromisingByFollowing, 35000},
+                    Case{"RankingByTimeline", Omission::kRankingByTimeline},
+                    Case{"RecordingBeforeSaving", Omission::kRecordingBeforeSaving},
+                    Case{"ConfirmingReads", Omission::kConfirmingReads},
+                    Case{"RecordingIncarnations", Omission::kRecordingIncarnations},
+                    Case{"KeepingLogInAResync", Omission::kKeepingLogInAResync},
+                    Case{"ReportingOwedLog", Omission::kReportingOwedLog},
+                    Case{"BequeathingTheLastFlush", Omission::kBequeathingTheLastFlush, 0, Bequests::kLeft},
+                    Case{"BequeathingOnlyWhenDead", Omission::kBequeathingOnlyWhenDead, 0, Bequests::kLeft}),
+    [](const testing::TestParamInfo<Case>& test) { return test.param.name; });
 
 }  // namespace
 }  // namespace tideline::model

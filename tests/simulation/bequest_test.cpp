@@ -61,5 +61,44 @@ TEST(Bequest, NeitherWillDoAfterARebootOrOnAnOlderFolder) {
   }
 }
 
+// A later process joins the sync set without a notice, so only etcd's word shows that there was none.
+TEST(Bequest, WillNotDoIfEtcdMayHaveForgottenThatTheStandbyRanElsewhere) {
+  const auto with_notices = [](Config& config) {
+    config.etcd_endpoints.emplace_back("http://127.0.1.1:2381");
+  };
+  play_script({.zones = std::vector<std::string>(4), .adjust = with_notices}, [](Script& script) {
+    script.sql("CREATE TABLE paid (id int)");
+    script.await_health();
+    script.await_archive();
+    Host& primary = script.node("n1");
+    Host& standby = script.node(script.shard.record().sync_set.front());
+    for (Host* other : script.shard.members()) {
+      if (other != &primary && other != &standby) script.isolate(*other, kLongEnough);
+    }
+    script.await("one standby saves", [&] {
+      const ShardRecord& record = script.shard.record();
+      return record.confirmed && record.sync_set == Names{standby.config.name};
+    });
+    pass(1s);
+    const auto older_etcd = script.shard.etcd.entries;
+    script.set_repository_away(true);
+    standby.kill(kUntilStarted);
+    const MachineCopy older = Script::copy_of(standby);
+    const auto first_machine = std::exchange(standby.machine.run_files, {});
+
+    script.start(standby);
+    script.sql("INSERT INTO paid VALUES (1)");
+    Script::power_off(primary);
+    Script::put_back(standby, {older.disk.copy(), older.marks.copy()});
+    standby.machine.run_files = first_machine;
+    script.shard.etcd.go_back_to(older_etcd);
+    script.set_repository_away(false);
+    script.start(standby);
+
+    const Timeline before = script.shard.record().timeline;
+    script.keep("nobody leads", [&] { return script.shard.record().timeline == before; }, 2 * kLongEnough);
+  });
+}
+
 }  // namespace
 }  // namespace tideline::simulation
