@@ -260,6 +260,47 @@ TEST(Sequences, PassTheLeapsOfLossesThatOnlyTheRepositoryRecalls) {
   });
 }
 
+// The nodes start without etcd, so only their disks tell them of earlier timelines.
+Result<ShardRecord> recover_after_power_cut(Script& script) {
+  for (Host& host : script.shard.hosts) Script::power_off(host);
+  script.shard.etcd.go_back_to({});
+  script.set_repository_away(false);
+  for (Host& host : script.shard.hosts) script.start(host);
+  pass(kShortWait);
+  Result<ShardRecord> outcome;
+  for (Host& host : script.shard.hosts) {
+    outcome = script.command("recover-etcd", host, [](Node& node) { return node.recover_record({}, false); });
+    if (outcome || !outcome.error().message.contains("a newer list of members")) break;
+  }
+  return outcome;
+}
+
+TEST(LossNotes, DoNotStopARecoveryByNodesThatKnowOfTheLoss) {
+  play_script({}, [](Script& script) {
+    leave_n3_and_the_archive_behind(script);
+    go_on_with_n3_and_a_new_n2(script);
+    script.start(script.node("n1"));
+    script.await_health();
+    script.await_archive();
+    must("recovering", recover_after_power_cut(script));
+    script.await_health();
+  });
+}
+
+TEST(LossNotes, StopARecoveryByNodesThatHaveAllForgottenTheLoss) {
+  play_script({}, [](Script& script) {
+    RepeatedLosses losses(script, RepeatedLosses::Repository::kAnswersTheCommand);
+    const MachineCopy n2 = Script::copy_of(script.node("n2"));
+    const MachineCopy n3 = Script::copy_of(script.node("n3"));
+    losses.by_failover();
+    Script::put_back(script.node("n2"), {n2.disk.copy(), n2.marks.copy()});
+    Script::put_back(script.node("n3"), {n3.disk.copy(), n3.marks.copy()});
+    const Result<ShardRecord> recovered = recover_after_power_cut(script);
+    if (recovered || !recovered.error().message.contains("recalls an accepted loss"))
+      broken("lost write", "recover-etcd said: {}", recovered ? "done" : recovered.error().message);
+  });
+}
+
 TEST(Sequences, DoNotLeapForARollbackThat040Recorded) {
   play_script({}, [](Script& script) {
     script.sql("CREATE SEQUENCE s");

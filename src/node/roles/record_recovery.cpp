@@ -84,9 +84,10 @@ Result<> require_no_forgotten_change(const ShardRecord& known, const Recollectio
   return {};
 }
 
-Result<> require_no_forgotten_loss(Timeline noted, Reports reports) {
+// A node that has started without etcd has promised nothing, so the stored record counts too.
+Result<> require_no_forgotten_loss(Timeline noted, const ShardRecord& known, Reports reports) {
   const auto recalls = [&](const NodeReport& node) { return node.promised.number >= noted.number; };
-  if (std::ranges::any_of(reports, recalls)) return {};
+  if (known.claimed.number >= noted.number || std::ranges::any_of(reports, recalls)) return {};
   return fail(
       ErrorCode::kConflict,
       "the repository recalls an accepted loss that none of these nodes knows of, so the writes since may be "
@@ -203,7 +204,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   const bool leaves_out = record.members.size() < known.members.size();
   const Recollections recollections = recollections_of(probed, losses, notices);
   Result<> whole = require_no_forgotten_change(known, recollections);
-  if (whole) whole = require_no_forgotten_loss(noted_loss, probed);
+  if (whole) whole = require_no_forgotten_loss(noted_loss, known, probed);
   if (whole) whole = require_kept_logs(known, probed, losses.members);
   if (whole) whole = require_one_history(known, probed, best_log(record, probed, known.primary));
   if (whole && leaves_out) whole = require_no_sole_holder(known, probed, archive.history);
