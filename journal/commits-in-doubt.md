@@ -13,13 +13,14 @@ PostgreSQL has `pg_xact_status` for that. Tideline forgets a transaction's statu
 
 One bit would not do: a transaction that committed without asking, and whose id a client took from the stream of changes, would read as aborted.
 
-**Ids that are given twice** would make a lost payment look committed. We found three ways:
+**Ids that are given twice** would make a lost payment look committed. We found four ways:
 
 | Way | Rule |
 |---|---|
 | A failover loses the record of a range of numbers | The id leaves only once the log is saved up to it, as before |
 | `tideline.confirm = 'commit'` let answers leave earlier | A transaction that has told its id confirms every answer |
 | A rollback or an accepted loss | Numbers leap by 2^36, and by a random amount up to as much again, in case an earlier leap is lost too |
+| A restore as a new shard, whose record lists no break. We missed this one at first | The meta page has a mark of the shard, and numbers leap where that is another's |
 
 A leap at every promotion would need no list of breaks, but a loop of crashes could use up the 2^52 numbers in a day.
 A rollback by more than 2^36 transactions, twenty days at peak, can still give an id again, long after anyone would ask.

@@ -14,7 +14,7 @@ Result<> Database::start_writing() {
   PageCache& cache = parts_->cache;
   CHECK(cache.writable() && !writable());
   if (!TRY(formatted())) TRY(format_store(cache));
-  TRY(leap_past_lost_ids(cache, parts_->succession.last_loss));
+  TRY(leap_past_lost_ids(cache, parts_->succession.last_loss, parts_->succession.shard_mark));
   const Meta meta = TRY(read_meta(cache)).meta;
 
   auto primary = std::make_unique<Primary>();

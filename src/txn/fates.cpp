@@ -62,6 +62,7 @@ Result<unsigned> read_bits(PageCache& cache, std::uint64_t number) {
 }
 
 bool holds_a_lane(Lanes& lanes, std::uint64_t number) {
+  if (number == 0) return false;  // That is what an idle lane shows.
   for (std::size_t lane = 0; lane < lanes.count(); ++lane) {
     if (lanes[lane].active.load() == make_transaction_id(number, lane)) return true;
   }
@@ -116,13 +117,18 @@ void Fates::store_commit(Change& change, const WriteLatch& page, std::uint64_t n
   if (const FatePlace place(number); place.is_in(page.body())) place.set(change, page, kCommitted);
 }
 
-Result<> leap_past_lost_ids(PageCache& cache, Timeline loss) {
-  const std::uint64_t mark = loss.number ^ loss.id;
-  if (loss == Timeline() || TRY(read_meta(cache)).meta.leapt_for == mark) return {};
+Result<> leap_past_lost_ids(PageCache& cache, Timeline loss, std::uint32_t shard_mark) {
+  const std::uint64_t loss_mark = loss.number ^ loss.id;
+  const Meta found = TRY(read_meta(cache)).meta;
+  const bool follows_loss = loss != Timeline() && found.leapt_for != loss_mark;
+  if (!follows_loss && found.shard_mark == shard_mark) return {};
+  const bool is_restored = found.shard_mark != 0 && found.shard_mark != shard_mark;
   TRY(update_meta(cache, [&](Meta& meta) {
-    meta.leapt_for = mark;
-    // An earlier leap from here may be lost too. The timeline's id is random, so this one ends elsewhere.
-    meta.transaction_count += kNumbersPerLeap + loss.id % kNumbersPerLeap;
+    meta.leapt_for = loss_mark;
+    meta.shard_mark = shard_mark;
+    // An earlier leap from here may be lost too. Both ids are random, so this one ends elsewhere.
+    if (follows_loss || is_restored)
+      meta.transaction_count += kNumbersPerLeap + (loss.id ^ shard_mark) % kNumbersPerLeap;
   }));
   return {};
 }

@@ -32,6 +32,7 @@ class Fates {
 
 // Numbers of lost or undone log must not be given again, or a client would hear another transaction's fate.
 // For a new primary, before it opens its lanes. `loss` is the newest such break, if there was any.
-[[nodiscard]] Result<> leap_past_lost_ids(PageCache& cache, Timeline loss);
+// Data with another shard's mark was restored, and lacks that shard's later log.
+[[nodiscard]] Result<> leap_past_lost_ids(PageCache& cache, Timeline loss, std::uint32_t shard_mark);
 
 }  // namespace tideline::txn

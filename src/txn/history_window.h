@@ -26,7 +26,8 @@ struct Succession {
     Duration silence{};
   };
 
-  Timeline last_loss;    // The newest break that may have given up commits.
+  std::uint32_t shard_mark = 0;  // Tells a restored shard from its source.
+  Timeline last_loss;            // The newest break that may have given up commits.
   Lsn last_cut;          // Where the log was cut though clients had seen more of it, as by a rollback.
   WallTime shown_until;  // The last primary's clock may have come so far.
   std::function<Result<>(Lsn from, Lsn until, const Visit&)> each_archived;

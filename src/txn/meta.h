@@ -28,10 +28,10 @@ struct Meta {
   // Earlier ones committed and are saved, or left no row behind. No snapshot holds it back. It is below
   // `settled` only in older data, which lacks it.
   TransactionId decided{};
-  // For these two, see fates.h. Older data has zeros there.
+  // For these three, see fates.h. Older data has zeros there.
   std::uint64_t leapt_for = 0;
   PageNumber fates_directory = 0;
-  std::uint32_t padding = 0;
+  std::uint32_t shard_mark = 0;
 
   [[nodiscard]] TransactionId first_undecided() const { return std::max(settled, decided); }
 };

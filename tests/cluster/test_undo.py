@@ -187,3 +187,16 @@ def test_the_log_follows_a_rename_that_an_old_release_did_not_record_or_warns(st
     shard.sql("CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (2)")
     shard.await_archive()
     assert "did not record every rename" in shard.run("log", "--table", "accounts").stderr
+
+
+def test_a_restored_shard_gives_no_transaction_the_id_of_one_that_it_lacks(new_shard, lone_node):
+    [(kept,)] = lone_node.sql("SELECT txid_current()")
+    lone_node.run("restore-point", "here")
+    # More than one logged range of numbers.
+    lone_node.sql("DO 'BEGIN FOR i IN 1..5000 LOOP PERFORM txid_current(); ROLLBACK; END LOOP; END'")
+    [(lost,)] = lone_node.sql("SELECT txid_current()")
+    lone_node.await_archive()
+
+    copy = new_shard("copy").up("--from-repo", lone_node.dir / "repo", "--to-name", "here", standbys=0)
+    assert copy.sql("SELECT txid_current()")[0][0] > lost
+    assert copy.sql(f"SELECT txid_status({kept}), txid_status({lost})") == [("committed", None)]

@@ -31,6 +31,7 @@ def answers_of(conninfo):
             answers.append(asker.execute(ask).fetchone())
         with pytest.raises(psycopg.errors.InvalidParameterValue):
             asker.execute(f"SELECT pg_xact_status('{own + 1_000_000}')")
+        assert asker.execute("SELECT txid_status(3)").fetchone() != ("in progress",)
         return [*answers, asker.execute("SELECT pg_xact_status(NULL), pg_xact_status('0')").fetchone()]
 
 

@@ -1,5 +1,6 @@
 #include "node/parts/instance.h"
 
+#include "base/checksum.h"
 #include "base/memory.h"
 #include "base/scram.h"
 #include "log/data_folder.h"
@@ -187,7 +188,8 @@ Result<> Instance::promote(LogSender& sender, const ShardRecord& record, const P
     return entry.timeline.number >= std::max(record.last_loss(), record.last_rollback());
   });
   txn::set_succession(database_,
-                      {.last_loss = record.breaks.last_loss().timeline,
+                      {.shard_mark = crc32c(record.id) | 1,
+                       .last_loss = record.breaks.last_loss().timeline,
                        .last_cut = cut != history.entries().end() ? cut->start : Lsn(),
                        .shown_until = std::max(record.clock_at_stop, predecessor.shows()),
                        .each_archived = std::bind_front(each_archived, links_.slots.open_archive, history),
