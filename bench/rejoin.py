@@ -20,6 +20,7 @@ from workload import WORKLOADS
 READ = WORKLOADS / "payments/read.sql"
 READ_RATE = 2000
 SETTLE_S = 3
+ROUNDS_ON_A_SHARD = 5  # Each adds a million payments, so twenty would treble the trees and fill the memory.
 
 
 class Rejoins(one_machine.OneMachine):
@@ -117,10 +118,15 @@ def main() -> int:
     args = parser.parse_args()
     args.var = [f"accounts={args.accounts}", *(args.var or [])]
     args.down_s = max(0, args.down_s - SETTLE_S)
-    with one_machine.prepared(args, Rejoins) as rejoins:
-        result = rejoins.run()
-    print_table(rejoins.figures)
-    passed = drill.passed(result, Rejoins.checks)
+    figures: list[Result] = []
+    passed, wanted = True, args.rounds
+    while passed and len(figures) < wanted:
+        args.rounds = min(ROUNDS_ON_A_SHARD, wanted - len(figures))
+        with one_machine.prepared(args, Rejoins) as rejoins:
+            result = rejoins.run()
+        figures += rejoins.figures
+        passed = drill.passed(result, Rejoins.checks)
+    print_table(figures)
     print("passed" if passed else f"FAILED: {result.get('failed', 'a check')}; logs are in {result['logs']}")
     return 0 if passed else 1
 
