@@ -67,7 +67,17 @@ Where the payers were slow before, they had a backlog, as from when the node wit
 **On the disk it is whole in just under half of 0.6.0's time, and its readers wait about twice as long as usual. In memory it misses every target.**
 There nothing slows the fill but replay, and all five nodes share the processors and the kernel's allocator of memory. That is a guess, since no profile was taken.
 
-In the two rounds by edits, the changed pages were just more bytes than the log, but two thirds of them were large values, which come either way. Those no longer count in that choice. That was not measured again.
+In the two rounds by edits, the changed pages were just more bytes than the log, but two thirds of them were large values, which come either way. Those no longer count in that choice.
+
+With that change, one shard went through 17 rounds in memory, all by pages. The payers kept their rate and every read was right, but **the machine then ran out of memory,** so books and pages were not compared.
+Each round adds a million payments, and what was copied grew from 3.8 to 6.9 GB. The benchmark now takes a new shard after five rounds; twenty have not been run that way.
+
+| Rounds | Serves, s | Whole, s | Readers' p99, ms; usually 3 to 5 | Payers' p99, ms; usually 6 |
+|---|--:|--:|--:|--:|
+| 1 to 5 | 0.28 to 0.60 | 3.4 to 4.3 | 16 to 52 | 14 to 28 |
+| 6 to 17 | 0.67 to 2.26 | 4.1 to 7.4 | 29 to 496 | 17 to 405 |
+
+Why the later rounds hurt the payers so much more is not known.
 
 **Roofline.** 3.5 GB are copied: about 2.2 of records, and the trees. A link of 25 Gbit/s takes 1.3 s for that beside the live log. A disk that writes 1 GB/s has 0.66 left, and takes 5.3 s.
 The fill itself ran for about 6 s on the disk, and 3.2 s at best in memory. So 2 s takes fewer bytes, or a disk of 2.5 GB/s.
@@ -78,10 +88,11 @@ Each of these made the simulated node miss its deadline, or fall seconds behind.
 
 - **A rejoin is over when no page is left.** The last syncs took 3 s on a disk that the released writes had filled again. The node now reports one page until it is whole, unless it waits for the archive.
 - **A batch may grow by a quarter after each prompt one.** Eight threads end at once, so that was sixfold in a round, before any delay showed.
+- **A longer turn would use the slow disk better.** With 300 ms, six seeds of twelve still missed the deadline, with writes at the floor throughout. A slow log has its new segments filled with zeros, so
+  it was written twice until old ones came free. A node that catches up now leaves that out, and sixteen seeds of sixteen pass.
 - **Each thread may take 512 pages, and pace them.** At the end one thread was left, with the smallest batches.
 
 ## Not done
 
-- The simulation above misses its 20 s at up to half of its seeds, and is disabled. In the one that was traced, writes were at the floor from the first moment, and 8 MiB were left. For ten seconds other work took the disk, and a turn of 300 ms did not help.
 - If a fill is slow for a reason that the log has no part in, such as its source, writes are still held for it, within the floor and twice the deadline.
 - A node that limps with its fill at rest holds nothing back, and may never catch up. `status` calls it late.

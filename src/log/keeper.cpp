@@ -271,7 +271,9 @@ Result<bool> LogKeeper::prepare(Lsn flushed, Space space) {
     return segments_.drop_spare(std::max(covered_until_.load(), flushed + most_ahead(space) * 5 / 4 + size));
   if (space.free_bytes < space.reserve_bytes / 2 + size) return false;
   const bool keeps = control_.kept().files().bytes() > 0;
-  const bool zeroed = segment_bytes_for_rate() <= (keeps ? kLargestZeroedBytesIfKept : kLargestZeroedBytes);
+  // A node that catches up has better uses for its disk than to write each byte of log twice.
+  const bool zeroed = segment_bytes_for_rate() <= (keeps ? kLargestZeroedBytesIfKept : kLargestZeroedBytes) &&
+                      !control_.kept().owner().is_catching_up();
   // Where taking space means clearing it, one thread is slower than a standby that catches up.
   const bool hurried =
       !zeroed && demanded_bytes_ >= 4 * size && slack_bytes(space) >= Segments::kMostAtOnce * size;

@@ -23,7 +23,7 @@ class RecordOwner {
   // Names, in any order, each record that is needed now or could be after a crash. It may leave out those
   // past the redo pointer. One below the log's start that it leaves out is never needed again.
   [[nodiscard]] virtual Result<> list_needed(const Visit& visit, const std::stop_token& stop) = 0;
-  // Collection is put off meanwhile, within bounds.
+  // Meanwhile collection is put off, within bounds, and new segments are not filled with zeros.
   [[nodiscard]] virtual bool is_catching_up() const { return false; }
 };
 

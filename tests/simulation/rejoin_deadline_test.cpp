@@ -85,8 +85,7 @@ TEST(RejoinDeadline, AFloorThatKeepsItFromBeingMetIsReported) {
 }
 
 // Its disk carries the live log and little more. It is current at once, and the pages come only then.
-// It misses the deadline at some seeds; see docs/known-issues.md.
-TEST(RejoinDeadline, DISABLED_OnASlowDiskAFillGivesWayToTheLogAndEndsInTime) {
+TEST(RejoinDeadline, OnASlowDiskAFillGivesWayToTheLogAndEndsInTime) {
   Shape shape = with_floor(50);
   shape.adjust = [usual = shape.adjust](Config& config) {
     usual(config);
