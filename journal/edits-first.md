@@ -57,7 +57,7 @@ The two fills, with 4 million accounts in memory, 3 GiB of cache, 15 s away, and
 | By pages | 3,384 | 0.29 | 2.5 | 8 | 7.4 |
 | 0.6.0, by replay | 0 | 1.4 | 1.7 | 1.4 | 6.7 |
 
-**So the edits lost there, and both fills are whole later than replay.** The node sorted 280 MiB of log a second, and a source in memory sent 2.4 GiB of pages. The node now gives the edits up unless the pages are eight times as many bytes. That rule was not timed.
+**So the edits lost there, and both fills are whole later than replay.** The node sorted 280 MiB of log a second, and a source in memory sent 2.4 GiB of pages. The node now gives the edits up unless the pages are eight times as many bytes. On a crowded machine it did so in that same case, after 2.8 s of a rejoin of 10 s. It was not timed on a quiet one.
 
 With pages of nine times the log, on a crowded machine, the edits left 88 MiB to copy in place of 2,450. The node was whole after 3.0 s in place of 3.3, and the payers' p99 was 9 ms in place of 19.
 At 2 TB the pages are twenty times the edits, and come from a busy disk over a link. The gain there is arithmetic only.

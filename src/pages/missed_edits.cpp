@@ -148,17 +148,18 @@ Result<std::uint64_t> take_missed_edits(PageCache& cache, std::span<const PageRa
   std::deque<EditShare> shares;
   for (std::size_t index = 0; index < kEditShares; ++index) shares.emplace_back(parts, index);
   const Lsn middle = log.from() + log.to().bytes_since(log.from()) / 2;
-  double thin_bytes = 0;
+  Lsn reached = log.from();
   const auto take = [&](std::span<const Bytes> lists) -> Result<> {
     TRY(parallel_for("gap-filler", kEditShares, kEditShares, [&](std::size_t index) -> Result<> {
       for (const Bytes& thin : lists) TRY(shares[index].add(thin, middle));
       return {};
     }));
-    // Only now does it show how much of the log is edits.
+    // Only now does it show how much of the log is edits. The latest part tells best.
+    const Lsn before = std::exchange(reached, std::max(reached, shares.front().reached()));
+    double thin_bytes = 0;
     for (const Bytes& thin : lists) thin_bytes += static_cast<double>(thin.size());
-    const Lsn reached = shares.front().reached();
     const double to_come = thin_bytes * static_cast<double>(log.to().bytes_since(reached)) /
-                           static_cast<double>(reached.bytes_since(log.from()) + 1);
+                           static_cast<double>(reached.bytes_since(before) + 1);
     if (by_size && kCostOfEditByte * to_come > static_cast<double>(gap.pages_left() * kPageBytes))
       return fail(ErrorCode::kTooLarge, "the edits are so many that copying takes less time");
     return {};
