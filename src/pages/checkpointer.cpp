@@ -52,8 +52,9 @@ Result<> Checkpointer::checkpoint(Duration spread, const std::stop_token& stop) 
 }
 
 Result<> Checkpointer::record_writes(const std::stop_token& stop) {
+  ++fills_;
   const Lsn goal = position_.settled().get();
-  const Result<> recorded = record(redo_.get(), goal, Patches::kSpill, stop);
+  const Result<> recorded = spill(redo_.get(), goal, stop);
   if (recorded || recorded.error().code != ErrorCode::kDiskFull) return recorded;
   return checkpoint({}, stop);
 }
@@ -133,15 +134,20 @@ Result<> Checkpointer::write(std::vector<PageId> pages, Lsn goal, const Pace& pa
 // It needs no patch file, and so no space: the pages have theirs.
 Result<> Checkpointer::write_everything(Lsn goal, const Pace& pace, const std::stop_token& stop) {
   TRY(pending_.await_inherited());
-  std::vector<PageId> pages;
-  for (const Frame& frame : table_.frames()) {
-    if (frame.dirty_since.load() < goal) pages.push_back(frame.id);
+  while (true) {
+    const std::uint64_t fills = fills_;
+    std::vector<PageId> pages;
+    for (const Frame& frame : table_.frames()) {
+      if (frame.dirty_since.load() < goal) pages.push_back(frame.id);
+    }
+    std::ranges::copy(pending_.pages_past(Lsn()), std::back_inserter(pages));
+    const bool any = !pages.empty();
+    TRY(write(std::move(pages), goal, pace, stop));
+    if (any && !pace(1)) return stopped();
+    const auto turn = TRY(await_turn_to_record(stop));
+    // A fill may have brought older edits since the list was made, which only the patch files would keep.
+    if (fills == fills_) return record(goal, goal, Patches::kDrop, stop);
   }
-  std::ranges::copy(pending_.pages_past(Lsn()), std::back_inserter(pages));
-  const bool any = !pages.empty();
-  TRY(write(std::move(pages), goal, pace, stop));
-  if (any && !pace(1)) return stopped();
-  return record(goal, goal, Patches::kDrop, stop);
 }
 
 Result<> Checkpointer::step(const Takes& takes, const Pace& pace, const std::stop_token& stop) {
@@ -162,18 +168,27 @@ Result<> Checkpointer::step(const Takes& takes, const Pace& pace, const std::sto
     }
   }
   TRY(write(std::move(to_write), goal, pace, stop));
-  const Result<> recorded = record(redo, goal, Patches::kSpill, stop);
+  const Result<> recorded = spill(redo, goal, stop);
   if (!recorded && recorded.error().code == ErrorCode::kDiskFull) return write_everything(goal, pace, stop);
   return recorded;
 }
 
-// A spill leaves out the edits of pages that were written, so it counts only once the page files are synced.
-Result<> Checkpointer::record(Lsn redo, Lsn goal, Patches patches, const std::stop_token& stop) {
+Result<std::unique_lock<Mutex>> Checkpointer::await_turn_to_record(const std::stop_token& stop) {
   std::unique_lock lock(record_mutex_, std::defer_lock);
   // Its holder may be waiting for a standby that never comes, and a mutex would not hear the stop.
   while (!lock.try_lock()) {
-    if (!sleep_for(1ms, stop)) return stopped();
+    if (!sleep_for(1ms, stop)) return fail(stopped().error());
   }
+  return lock;
+}
+
+Result<> Checkpointer::spill(Lsn redo, Lsn goal, const std::stop_token& stop) {
+  const auto turn = TRY(await_turn_to_record(stop));
+  return record(redo, goal, Patches::kSpill, stop);
+}
+
+// A spill leaves out the edits of pages that were written, so it counts only once the page files are synced.
+Result<> Checkpointer::record(Lsn redo, Lsn goal, Patches patches, const std::stop_token& stop) {
   std::vector<PatchFile> files;
   const bool drops = patches == Patches::kDrop && redo >= redo_.get();
   if (patches == Patches::kDrop && !drops) files = control_.state().patches;

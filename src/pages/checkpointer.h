@@ -21,7 +21,8 @@ class Checkpointer {
   // See PageCache.
   [[nodiscard]] Result<> move_redo_pointer(const std::stop_token& stop);
   [[nodiscard]] Result<> checkpoint(Duration spread, const std::stop_token& stop);
-  // Makes the writes so far durable, and the news that their pending edits are gone.
+  // For the end of a gap's fill. Makes the writes so far durable, the news that their pending edits are gone,
+  // and the missed edits.
   [[nodiscard]] Result<> record_writes(const std::stop_token& stop);
   // Reads the patch files that fall to these pages, which only a restart would otherwise do. If one is
   // damaged, all pages are written, and no file counts.
@@ -49,6 +50,9 @@ class Checkpointer {
   Result<> write(std::vector<PageId> pages, Lsn goal, const Pace& pace, const std::stop_token& stop);
   Result<> write_everything(Lsn goal, const Pace& pace, const std::stop_token& stop);
   Result<> step(const Takes& takes, const Pace& pace, const std::stop_token& stop);
+  Result<std::unique_lock<Mutex>> await_turn_to_record(const std::stop_token& stop);
+  Result<> spill(Lsn redo, Lsn goal, const std::stop_token& stop);
+  // In that turn.
   Result<> record(Lsn redo, Lsn goal, Patches patches, const std::stop_token& stop);
   void run_continuously(const std::stop_token& stop);
 
@@ -67,6 +71,7 @@ class Checkpointer {
   Watermark redo_;
   std::atomic<bool> failing_ = false;
   std::atomic<std::uint64_t> completed_ = 0;
+  std::atomic<std::uint64_t> fills_ = 0;  // Calls of record_writes().
   Task thread_;
 };
 

@@ -70,14 +70,14 @@ class DenseLog final : public MissedLog {
 
 class Leaping : public testing::Test {
  protected:
-  // Every page has a patch. Most change again in the gap, in the same places.
-  explicit Leaping(bool reserves_log = false) {
+  // Every page has a patch, unless fewer are named. Most change again in the gap, in the same places.
+  explicit Leaping(bool reserves_log = false, PageRange patched = kEveryPage) {
     primary_.lead();
     node_.follow(primary_);
     change(kEveryPage);
     node_.catch_up_with(primary_);
     must(node_.cache->checkpoint());
-    change(kEveryPage);
+    change(patched);
     await_redo(node_, primary_.log->end());
     node_.close();
     change(kMoving);
@@ -181,6 +181,25 @@ TEST_F(LeapingWithEdits, PagesAreCopiedOnceTheirEditsProveSlower) {
   EXPECT_GT(fill_with_edits(), kMoving.count * 9 / 10 * kPageBytes);
   ASSERT_FALSE(spared_);
   EXPECT_TRUE(spared_.error().message.contains("less time")) << spared_.error().message;
+  expect_the_primarys_pages();
+}
+
+class LeapingOverUnpatchedPages : public Leaping {
+ protected:
+  LeapingOverUnpatchedPages() : Leaping(true, {PageId{kMoving.count}, kEveryPage.count - kMoving.count}) {}
+};
+
+TEST_F(LeapingOverUnpatchedPages, ACheckpointThatWasUnderWayKeepsTheMissedEdits) {
+  {
+    const ArmedFault meanwhile("checkpoint.planned", [this, asker = std::this_thread::get_id()] {
+      if (std::this_thread::get_id() == asker && missed_) fill_with_edits();
+      return Result<>();
+    });
+    must(node_.cache->checkpoint());
+  }
+  EXPECT_GT(must(spared_), kMoving.count * 9 / 10);
+  EXPECT_FALSE(node_.control->state().gap_from);
+  node_.crash();
   expect_the_primarys_pages();
 }
 
