@@ -347,6 +347,7 @@ TEST_F(LeapingOverValues, OneThatChangesWhileItsRecordIsOnItsWayKeepsThatChange)
     return Result<>();
   });
   must(fill());
+  must(node_.cache->checkpoint());  // Or the crash would have replay repeat those changes.
   expect_the_primarys_pages_after_a_crash();
 }
 
