@@ -7,6 +7,7 @@ import tempfile
 import urllib.request
 from pathlib import Path
 
+import harness
 import lanes
 import pytest
 from harness import NO_HTTP_ANSWER, STEADY, LocalShard, eventually, require_tool, skip_outside_ci, tideline
@@ -119,10 +120,11 @@ def run_dir(request):
 
 @pytest.fixture
 def memory_dir(run_dir, monkeypatch):
-    """Only a mark on a tmpfs spares a single node its repository. Name this before the shard's fixture."""
+    """A tmpfs whose marks and bequests restarted nodes find again. Name this before the shard's fixture."""
     with tempfile.TemporaryDirectory(prefix="tideline-run-", dir=lanes.MEMORY) as parent:
         path = Path(parent, "run")  # A test may remove it.
         monkeypatch.setenv("TIDELINE_RUN_DIR", str(path))
+        monkeypatch.setattr(harness, "KEEPS_BEQUESTS", True)
         yield path
 
 

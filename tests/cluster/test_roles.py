@@ -27,7 +27,7 @@ def test_switchovers_and_a_rolling_restart_leave_no_commit_in_doubt(shard):
     assert stored == payments.acknowledged
 
 
-def test_a_diverged_primary_rewinds_and_tells_what_it_discarded(shard, run_dir):
+def test_a_diverged_primary_rewinds_and_tells_what_it_discarded(shard):
     shard.sql(Payments.TABLE)
     shard.sql("CREATE TABLE filler (id bigint PRIMARY KEY, note text)")
     shard.sql(
@@ -58,12 +58,11 @@ def test_a_diverged_primary_rewinds_and_tells_what_it_discarded(shard, run_dir):
     eventually("the payment is in n1's log", lambda: position(shard.node("n1")["flushed_lsn"]) > before + 100)
     shard.kill("n1")
     payer.join()
-    shutil.rmtree(run_dir)
     for name in ("n2", "n3"):
         shard.run("cluster", "start", name)
         shard.await_state(name, "catching_up")
 
-    # The standbys' machines have rebooted, so they cannot prove that they hold every saved write.
+    # The standbys have restarted, so they cannot prove that they hold every saved write.
     assert "--accept-data-loss" in shard.refusal("failover")
     assert shard.status()["primary"] is None
     assert "may exist only on" in shard.run("failover", "--accept-data-loss").stderr

@@ -1,6 +1,7 @@
 """Drives the `tideline` program as an operator would. The fixtures are in tests/conftest.py."""
 
 import contextlib
+import glob
 import http.client
 import json
 import os
@@ -24,9 +25,19 @@ STEADY = "failover_timeout=30s"  # No stall of the machine then moves a role. A 
 PATIENCE_S = 90  # Only a hang takes this long.
 # A server that starts or stops may also break off in the middle of its answer.
 NO_HTTP_ANSWER = (OSError, http.client.HTTPException, json.JSONDecodeError)
+KEEPS_BEQUESTS = False
+
+
+def forget_bequests():
+    """A node starts as after a reboot, the harder case for an election, unless the test has `memory_dir`."""
+    if not KEEPS_BEQUESTS:
+        for file in glob.glob(f"{os.environ.get('TIDELINE_RUN_DIR', os.devnull)}/bequest-*"):
+            Path(file).unlink(missing_ok=True)
 
 
 def tideline(*words, check=True, env=None, timeout=2 * PATIENCE_S):
+    if words[:2] in (("cluster", "start"), ("cluster", "up")):
+        forget_bequests()
     done = subprocess.run(
         [PROGRAM, *map(str, words)],
         stdin=subprocess.DEVNULL,

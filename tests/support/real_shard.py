@@ -41,6 +41,7 @@ class Machines(Shard):
     def start(self, node, *commands):
         for command in commands:
             name, config = f"{self.home.name}-{node}-{command}", self.home / node / "etc/node.toml"
+            harness.forget_bequests()
             self.processes[node, command] = self.spawn(name, harness.PROGRAM, command, "--config", config)
 
     def await_etcd(self, node):
