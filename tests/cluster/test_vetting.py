@@ -234,8 +234,14 @@ def test_a_backup_that_is_found_spoiled_after_its_copy_is_set_aside_in_the_secon
 
 
 def test_a_folder_that_is_not_vetted_gives_a_restore_no_pages(lone_node):
+    def has_written_pages_at_rest():
+        write_pages(lone_node, "n1")
+        last = lone_node.json("backup", "list")[-1]
+        return last["start_lsn"] == last["end_lsn"]
+
     open_account(lone_node)
-    write_pages(lone_node, "n1")
+    # A page that clean-up changes during the checkpoint is ahead of it, and no restore keeps such pages.
+    eventually("a checkpoint during which nothing is logged", has_written_pages_at_rest)
     lone_node.await_archive()
     lone_node.run("cluster", "stop", "n1")
     old = shutil.copytree(lone_node.dir / "n1", lone_node.dir / "old")
