@@ -146,7 +146,8 @@ std::optional<Target> Nodes::await_primary(Instant deadline, const std::stop_tok
   return primary == nullptr || stop.stop_requested() ? std::nullopt : std::optional(*primary);
 }
 
-std::optional<Target> Nodes::await_standby(Instant deadline, const std::stop_token& stop) {
+std::optional<Target> Nodes::await_standby(const std::optional<Address>& preferred, Instant deadline,
+                                           const std::stop_token& stop) {
   std::vector<Target> serving;
   MutexLock lock(mutex_);
   changed_.wait_until(lock, stop, deadline, [&]() REQUIRES(mutex_) {
@@ -160,7 +161,11 @@ std::optional<Target> Nodes::await_standby(Instant deadline, const std::stop_tok
     return !serving.empty() || primary_ != nullptr;
   });
   if (stop.stop_requested()) return std::nullopt;
-  return serving.empty() ? primary() : serving[turn_++ % serving.size()];
+  std::optional<Target> leader = primary();
+  if (serving.empty() || (leader && leader->address == preferred)) return leader;
+  const auto same =
+      std::ranges::find_if(serving, [&](const Target& one) { return one.address == preferred; });
+  return same != serving.end() ? *same : serving[turn_++ % serving.size()];
 }
 
 void Nodes::await_other_than(const Target& tried, Instant deadline, const std::stop_token& stop) {

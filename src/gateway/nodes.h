@@ -32,9 +32,10 @@ class Nodes {
   ~Nodes();
 
   // These give nothing at the deadline or a stop. The second takes the standbys that serve in turn, and the
-  // primary if there is none.
+  // primary if there is none; but `preferred` before all, if it is one of those.
   [[nodiscard]] std::optional<Target> await_primary(Instant deadline, const std::stop_token& stop);
-  [[nodiscard]] std::optional<Target> await_standby(Instant deadline, const std::stop_token& stop);
+  [[nodiscard]] std::optional<Target> await_standby(const std::optional<Address>& preferred, Instant deadline,
+                                                    const std::stop_token& stop);
   // A pause after a vain attempt, which news of another primary ends.
   void await_other_than(const Target& tried, Instant deadline, const std::stop_token& stop);
 

@@ -108,8 +108,8 @@ Pipe::End Pipe::find_node(Instant deadline) {
   trouble_.clear();
   for (Backoff pauses(5ms, 200ms); !stop.stop_requested();) {
     ++commons_.counters.waiting;
-    const auto target =
-        is_for_reads() ? nodes.await_standby(deadline, stop) : nodes.await_primary(deadline, stop);
+    const auto target = is_for_reads() ? nodes.await_standby(broken_from_, deadline, stop)
+                                       : nodes.await_primary(deadline, stop);
     --commons_.counters.waiting;
     if (!target) {
       trouble_ = fmt::format("the gateway has found no primary ({})", nodes.describe());
@@ -124,7 +124,9 @@ Pipe::End Pipe::find_node(Instant deadline) {
       deadline = std::max(deadline, now() + commons_.options.login_timeout);
       continue;
     }
-    if (const End end = use(*target); end != End::kNotNow) return end;
+    const End end = use(*target);
+    broken_from_ = end == End::kBroken ? std::optional(target->address) : std::nullopt;
+    if (end != End::kNotNow) return end;
     if (now() >= deadline) break;
     nodes.await_other_than(*target, now() + pauses.next(), stop);
   }

@@ -78,6 +78,7 @@ class Pipe final : public Passage, public std::enable_shared_from_this<Pipe> {
   std::uint64_t broken_at_ = 0;           // The request at which links have broken,
   std::vector<std::uint64_t> broken_on_;  // and their timelines.
   int runs_ = 0;                          // Links that have ended at it, also on purpose.
+  std::optional<Address> broken_from_;    // Only that node knows whether an operator ended a reader there.
   std::string trouble_;                   // Why the last node would not have it.
 
   Mutex mutex_;

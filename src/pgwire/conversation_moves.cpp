@@ -87,9 +87,10 @@ bool Conversation::moves_instead(const Diagnostic& why) {
 }
 
 void Conversation::disconnect() {
-  if (!link_.may_move()) was_killed_ = true;
-  // Only its farewell keeps a session without a page from resuming.
-  link_.cut_off(ticket_ != nullptr && ticket_->page() == 0);
+  const bool lacks_page = ticket_ != nullptr && ticket_->page() == 0;
+  // No page says that it is over, and its farewell may not get through. Its gateway then asks here first.
+  if (!link_.may_move() && !was_killed_.exchange(true) && lacks_page) ticket_->refuse_here();
+  link_.cut_off(lacks_page);
 }
 
 // So the gateway does not take the end of the link for a failure.

@@ -117,7 +117,10 @@ class ClientServer final : public Server {
     const std::scoped_lock transition(transition_mutex_);
     std::unique_lock lock = close_doors(std::move(reason));
     while (!engine_users_.empty()) {
-      for (Visit* user : engine_users_) user->link.cut_off();
+      for (Visit* user : engine_users_) {
+        user->link.let_move();  // Not before, or an operator's kill would pass for this one.
+        user->link.cut_off();
+      }
       sql::Engine* engine = engine_;
       lock.unlock();
       engine->kill_all_sessions();
@@ -154,7 +157,6 @@ class ClientServer final : public Server {
     std::unique_lock lock(mutex_);
     open_ = false;
     reason_ = std::move(reason);
-    for (Visit* user : engine_users_) user->link.let_move();
     hold_changed_.notify_all();
     return lock;
   }
@@ -290,6 +292,8 @@ class ClientServer final : public Server {
     sql::Tickets::Holder holder{
         .gateway = gateway.name,
         .is_for_reads = hello.is_for_reads,
+        .era_of_reader = hello.is_for_reads ? facts_().era : Bytes(),
+        .session = hello.cancel_secret,
         .shard_secret = options_.decoy_secret,
         .evict =
             [&link, &engine] {

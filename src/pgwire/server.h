@@ -37,6 +37,7 @@ struct ShardFacts {
   Address primary;
   std::vector<Address> members;
   bool may_keep_receipts = false;  // Every member knows their pages.
+  Bytes era;                       // See sql::Tickets::lead().
 };
 
 struct ServerStats {

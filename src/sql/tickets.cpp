@@ -1,5 +1,7 @@
 #include "sql/tickets.h"
 
+#include <algorithm>
+
 #include "base/crypto.h"
 #include "sql/engine.h"
 #include "sql/exec/runtime.h"
@@ -9,6 +11,7 @@ namespace tideline::sql {
 namespace {
 
 constexpr std::size_t kRandomBytesOfTicket = 16;
+constexpr std::size_t kMostRefused = 4096;
 constexpr Duration kPatienceForRoles = 2s;
 static_assert(Ticket::kReceiptBytes <= txn::Receipts::kCapacity);
 
@@ -27,6 +30,17 @@ Result<> await_saved_ticket(txn::Database& database, Lsn position, const Tickets
 
 Ticket::~Ticket() {
   if (page_ != 0) is_revoked_ ? receipts_->wipe(page_) : receipts_->leave(page_);
+}
+
+void Ticket::refuse_here() {
+  const MutexLock lock(issuer_.mutex_);
+  if (issuer_.refused_.size() == kMostRefused) issuer_.refused_.pop_front();
+  issuer_.refused_.push_back(session_);
+}
+
+bool Tickets::is_refused(std::uint32_t session) {
+  const MutexLock lock(mutex_);
+  return std::ranges::count(refused_, session) > 0;
 }
 
 std::uint64_t Tickets::timeline_led() const { return services_.leads() ? timeline_.load() : 0; }
@@ -51,7 +65,7 @@ Bytes Tickets::signed_secret(const StoredRole& role, const Holder& holder) const
   Encoder(key).put_sized(holder.shard_secret).put_sized(role.verifier);
   Bytes facts;
   Encoder(facts).put(role.oid).put_sized(holder.gateway).put(holder.is_for_reads);
-  if (!holder.is_for_reads) facts += era_;
+  facts += holder.is_for_reads ? holder.era_of_reader : era_;
   Bytes secret;
   Encoder(secret).put(PageNumber{0}).put(role.oid).put_raw(hmac_sha256(key, facts));
   return secret;
@@ -70,7 +84,7 @@ Result<std::unique_ptr<Ticket>> Tickets::issue(const std::string& user, const Ho
   const auto catalog = TRY(services_.engine.saved_catalog(kPatienceForRoles));
   const StoredRole* role = catalog->find_role(user);
   if (role == nullptr) return fail(ErrorCode::kNotFound, "the role has been dropped");
-  auto ticket = std::make_unique<Ticket>();
+  auto ticket = std::make_unique<Ticket>(*this, holder.session);
   ticket->role_ = role->oid;
   ticket->secret = signed_secret(*role, holder);
   return ticket;
@@ -95,9 +109,10 @@ Result<> Tickets::give_page(Ticket& ticket, const Holder& holder) {
 Result<std::unique_ptr<Ticket>> Tickets::redeem(ByteView secret, const Holder& holder) {
   Decoder in(secret);
   const auto page = in.get<PageNumber>();
-  auto ticket = std::make_unique<Ticket>();
+  auto ticket = std::make_unique<Ticket>(*this, holder.session);
   ticket->role_ = in.get<std::uint32_t>();
   if (!in.ok()) return fail(ErrorCode::kNotFound, "the ticket is malformed");
+  if (page == 0 && is_refused(holder.session)) return fail(ErrorCode::kNotFound, "the session was ended");
   if (page != 0) {
     txn::Receipts& receipts = *TRY(receipts_for_writing());
     txn::Receipts::Held held =

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <memory>
 
 #include "base/ids.h"
 #include "runtime/clock.h"
+#include "runtime/sync.h"
 #include "sql/client.h"
 
 namespace tideline::txn {
@@ -15,6 +17,7 @@ class Receipts;
 
 namespace tideline::sql {
 
+class Tickets;
 struct Services;
 struct StoredRole;
 
@@ -23,13 +26,15 @@ class Ticket {
  public:
   static constexpr std::size_t kReceiptBytes = 8000;
 
-  Ticket() = default;
+  Ticket(Tickets& issuer, std::uint32_t session) : issuer_(issuer), session_(session) {}
   Ticket(const Ticket&) = delete;
   Ticket& operator=(const Ticket&) = delete;
   ~Ticket();
 
   // The session is over for good. Only a page can remember that.
   void revoke() { is_revoked_ = true; }
+  // From any thread, for one without a page: this node, at least, does not take it again.
+  void refuse_here();
   // Zero for none. For any thread.
   [[nodiscard]] std::uint32_t page() const { return page_; }
 
@@ -42,6 +47,8 @@ class Ticket {
  private:
   friend class Tickets;
 
+  Tickets& issuer_;
+  const std::uint32_t session_;
   txn::Receipts* receipts_ = nullptr;
   std::atomic<std::uint32_t> page_ = 0;
   std::uint32_t role_ = 0;
@@ -54,6 +61,8 @@ class Tickets {
   struct Holder {
     std::string gateway;          // The name in its certificate.
     bool is_for_reads = false;    // Any node takes its ticket, which never has a page.
+    Bytes era_of_reader;          // As this node knows it, since a standby has led none.
+    std::uint32_t session = 0;    // Random, and the same on each of its links.
     ByteView shard_secret;        // Signs the tickets that have no page.
     std::function<void()> evict;  // From any thread: ends the session, without waiting.
     std::function<bool()> waits;  // False once it has given up.
@@ -77,6 +86,9 @@ class Tickets {
   [[nodiscard]] Result<std::unique_ptr<Ticket>> redeem(ByteView secret, const Holder& holder);
 
  private:
+  friend class Ticket;
+
+  [[nodiscard]] bool is_refused(std::uint32_t session);
   [[nodiscard]] Result<txn::Receipts*> receipts_for_writing() const;
   [[nodiscard]] Bytes digest(ByteView secret, const Holder& holder) const;
   [[nodiscard]] Bytes signed_secret(const StoredRole& role, const Holder& holder) const;
@@ -84,6 +96,8 @@ class Tickets {
   Services& services_;
   std::atomic<std::uint64_t> timeline_ = 0;
   Bytes era_;  // Read only once sessions may write, and never changed after that.
+  Mutex mutex_;
+  std::deque<std::uint32_t> refused_ GUARDED_BY(mutex_);  // Sessions, oldest first.
 };
 
 }  // namespace tideline::sql

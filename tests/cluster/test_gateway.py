@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import socket
 import ssl
 import struct
@@ -248,19 +249,68 @@ def test_a_killed_session_stays_dead_and_a_cancel_finds_a_moved_one(new_shard):
     assert not sql(conninfo, sleeping)
 
 
+def test_a_killed_session_does_not_move_before_its_killer_has_finished(new_shard):
+    shard, conninfo = up(new_shard, standbys=0, settings=[STEADY])
+    sql(conninfo, "CREATE TABLE t (a int)")
+    with session(shard.conninfo()) as killer:
+        # On one core, a thread that is woken often overtakes its waker.
+        core = {random.choice(sorted(os.sched_getaffinity(0)))}
+        for thread in os.listdir(f"/proc/{shard.pid('n1')}/task"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), core)
+        for _ in range(100):
+            with Wire(conninfo) as victim:
+                with killer.transaction():
+                    killer.execute("LOCK t")
+                    victim.send(query("TABLE t"))
+                    waits = f"SELECT FROM pg_locks WHERE NOT granted AND pid = {victim.pid}"
+                    eventually("it waits", lambda waits=waits: killer.execute(waits).rowcount)
+                    killer.execute(f"SELECT pg_terminate_backend({victim.pid})")
+                assert [kind for kind, _ in victim.read()] == ["E"]
+
+
+def test_a_session_can_be_killed_after_a_switchover_that_failed(new_shard, monkeypatch):
+    monkeypatch.setenv("TIDELINE_FAULTS", "switchover.drained=fail")
+    shard, conninfo = up(new_shard, standbys=1, settings=[STEADY])
+    with session(conninfo, application_name="resting") as resting:
+        assert "handing over" in shard.refusal("switchover")
+        ((pid,),) = shard.sql("SELECT pid FROM pg_stat_activity WHERE application_name = 'resting'")
+        shard.run("sessions", "kill", pid)
+        with pytest.raises(psycopg.OperationalError):
+            resting.execute("SELECT 1")
+
+
+def test_a_killed_reader_stays_dead_though_its_node_cannot_say_so(new_shard):
+    shard, _ = up(new_shard, settings=[STEADY])
+    eventually("the gateway hears all", lambda: gateway_metrics(shard)["nodes_heard"] == 3)
+    with Wire(shard.status()["gateway_read_conninfo"]) as wire:
+        # Nobody takes these rows, so the node soon stands in the middle of a frame.
+        wire.ask(query("SELECT repeat('x', 1000000) FROM generate_series(1, 100000)"), until="D")
+        found = "SELECT pid FROM pg_stat_activity WHERE query LIKE 'SELECT repeat%'"
+        nodes = [shard.primary(), *shard.standbys()]
+        ((node, pid),) = [(node, pid) for node in nodes for (pid,) in shard.sql(found, node=node)]
+        shard.run("sessions", "kill", pid, "--node", node)
+        assert wire.read()[-1][0] == "E"
+
+
 def test_no_session_resumes_across_a_rollback(new_shard):
     shard, conninfo = up(new_shard, settings=[STEADY])
     sql(conninfo, "CREATE TABLE t (a int)")
     shard.run("backup", "create")
     shard.run("cluster", "stop", "gateway")
     shard.run("cluster", "start", "gateway", "--set", "primary_wait=5min")
-    with session(conninfo) as early:  # Its page goes back to a time when it had the same ticket.
+    # The first one's page goes back to a time when it had the same ticket.
+    with session(conninfo) as early, session(shard.status()["gateway_read_conninfo"]) as reader:
         shard.run("restore-point", "before")
         early.execute("INSERT INTO t VALUES (1)")
+        assert one(reader, "TABLE t") == 1
         shard.await_archive()
         shard.run("rollback", "--to-name", "before", "--yes")
         with pytest.raises(psycopg.OperationalError, match="rolled back or has accepted a loss"):
             early.execute("INSERT INTO t VALUES (2)")
+        shard.run("status", "--wait", "90s")
+        with pytest.raises(psycopg.OperationalError, match="rolled back or has accepted a loss"):
+            reader.execute("TABLE t")
     assert sql(conninfo, "TABLE t") == []
 
 

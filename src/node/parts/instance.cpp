@@ -48,6 +48,15 @@ Result<txn::Succession::LastWord> last_word_before(const std::shared_ptr<repo::R
 
 }  // namespace
 
+Bytes era_of(const ShardRecord& record) {
+  Bytes era = record.id;
+  Encoder(era).put(record.breaks.last_loss().timeline).put(record.breaks.last_rollback().timeline);
+  // A promotion forgets the earlier breaks.
+  if (const Timeline promoted = record.breaks.last_promotion().timeline; promoted != Timeline())
+    Encoder(era).put(promoted);
+  return era;
+}
+
 Result<std::unique_ptr<Instance>> Instance::open(const Config& config, Storage& storage,
                                                  InstanceLinks links) {
   trim_heap();  // A repair may have read all page versions.
@@ -201,12 +210,7 @@ Result<> Instance::promote(LogSender& sender, const ShardRecord& record, const P
   TRY(open_sql());
   const std::string verifier = ScramVerifier::from_password(config_.superuser_password.value).to_string();
   TRY(sql_->bootstrap(config_.superuser, verifier, record.id));
-  Bytes era = record.id;
-  Encoder(era).put(record.breaks.last_loss().timeline).put(record.breaks.last_rollback().timeline);
-  // A promotion forgets the earlier breaks.
-  if (const Timeline promoted = record.breaks.last_promotion().timeline; promoted != Timeline())
-    Encoder(era).put(promoted);
-  sql_->tickets()->lead(history.newest().number, std::move(era));
+  sql_->tickets()->lead(history.newest().number, era_of(record));
   refuses_writes_ = links_.read_only;  // Only now, as the copy has a password of its own.
   return slots_.lead({.shard_id = record.id,
                       .timeline = cache_->log().history().newest(),

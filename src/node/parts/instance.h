@@ -34,6 +34,9 @@ struct InstanceLinks {
   bool read_only = false;  // See Origin.
 };
 
+// It changes whenever saved commits are given up, which voids the tickets of gateways' sessions.
+[[nodiscard]] Bytes era_of(const ShardRecord& record);
+
 // For the role thread. Once it serves, other threads may use its parts through a loan.
 class Instance {
  public:

@@ -31,7 +31,8 @@ Service::Service(Storage& storage, Standing& standing, Links& links, Repairs& re
   clients->describe_shard_by([&links] {
     const ShardRecord record = links.records.known().value_or(ShardRecord());
     pgwire::ShardFacts facts{.timeline = record.timeline.number,
-                             .may_keep_receipts = record.level >= FeatureLevel::kRelease7};
+                             .may_keep_receipts = record.level >= FeatureLevel::kRelease7,
+                             .era = era_of(record)};
     if (const Member* primary = record.member(record.primary)) facts.primary = primary->client;
     for (const Member& member : record.members) facts.members.push_back(member.client);
     return facts;

@@ -381,9 +381,9 @@ void Connection::cancel() {
 }
 
 void Connection::kill() {
+  runtime_.client.disconnect();  // First, or a gateway's session would take the error for a reason to move.
   killed_.request_stop();
   cancel();
-  runtime_.client.disconnect();
 }
 
 }  // namespace tideline::sql
