@@ -142,8 +142,9 @@ Result<std::uint64_t> take_missed_edits(PageCache& cache, std::span<const PageRa
   Gap& gap = *parts.base.gap();
   CHECK(log.from() == gap.from() && log.to() == parts.position.opened_at);
   // Large values are fetched either way.
+  const auto bytes_to_spare = [&gap] { return std::min(gap.tree_pages(), gap.pages_left()) * kPageBytes; };
   const bool by_size = fault_point("gap.edits_by_size").has_value();
-  if (by_size && kCostOfLogByte * log.to().bytes_since(log.from()) >= gap.pages_left() * kPageBytes) return 0;
+  if (by_size && kCostOfLogByte * log.to().bytes_since(log.from()) >= bytes_to_spare()) return 0;
   TRY(fault_point("gap.by_edits"));
   std::deque<EditShare> shares;
   for (std::size_t index = 0; index < kEditShares; ++index) shares.emplace_back(parts, index);
@@ -160,7 +161,7 @@ Result<std::uint64_t> take_missed_edits(PageCache& cache, std::span<const PageRa
     for (const Bytes& thin : lists) thin_bytes += static_cast<double>(thin.size());
     const double to_come = thin_bytes * static_cast<double>(log.to().bytes_since(reached)) /
                            static_cast<double>(reached.bytes_since(before) + 1);
-    if (by_size && kCostOfEditByte * to_come > static_cast<double>(gap.pages_left() * kPageBytes))
+    if (by_size && kCostOfEditByte * to_come > static_cast<double>(bytes_to_spare()))
       return fail(ErrorCode::kTooLarge, "the edits are so many that copying takes less time");
     return {};
   };

@@ -184,6 +184,16 @@ TEST_F(LeapingWithEdits, PagesAreCopiedOnceTheirEditsProveSlower) {
   expect_the_primarys_pages();
 }
 
+TEST_F(LeapingWithEdits, LargeValuesAreNoReasonToTakeTheEdits) {
+  const auto as_if_most_were_values = [this](std::span<const PageRange> changed) {
+    node_.cache->parts().base.gap()->note_tree_pages(1);
+    spared_ = take_missed_edits(*node_.cache, changed, *missed_, {});
+  };
+  must(fill_gap(*node_.control, *node_.cache, primary_.cache->source(), Lsn::max, {},
+                {.after_listing = as_if_most_were_values}));
+  EXPECT_EQ(must(spared_), 0U);
+}
+
 class LeapingOverUnpatchedPages : public Leaping {
  protected:
   LeapingOverUnpatchedPages() : Leaping(true, {PageId{kMoving.count}, kEveryPage.count - kMoving.count}) {}
