@@ -112,7 +112,6 @@ class PageFiles {
   Result<> take_places(PageRange range) const;     // In one file.
   bool set_spare(PageId page, bool spare);         // Gives what it was.
   void note_growth(PageRange added, bool sparse);  // In one file.
-  [[nodiscard]] bool is_new_and_blank(PageId page, const PageVersion& version) const;
   // Keeps give_back_places() from those that are logged, and gives whether any is.
   bool promise_places(std::span<const PageBuffer> pages);
   void forget_kept_promises();

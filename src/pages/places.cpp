@@ -36,10 +36,6 @@ void PageFiles::note_growth(PageRange added, bool sparse) {
   refilled_.erase(number_of(added.first) / kRefillPages);
 }
 
-bool PageFiles::is_new_and_blank(PageId page, const PageVersion& version) const {
-  return version.position == Lsn() && number_of(page) >= page_count_at_open_;
-}
-
 Result<bool> PageFiles::punch(PageRange range) {
   Segment& segment = segment_of(range.first);
   const auto punched =
@@ -76,7 +72,7 @@ Result<> PageFiles::take_places(PageRange range) const {
       .file.allocate(number_of(range.first) % kSegmentPages * kPageBytes, range.count * kPageBytes);
 }
 
-// No version tells whether a blank page is a hole. But only a repair makes it one, while no cache is open.
+// No version tells whether a blank page has a place. That is known only of those that this run has added.
 bool PageFiles::may_lack_place(PageId page, const PageVersion& version) const {
   return version.hole || version.logged || number_of(page) >= page_count_ ||
          (version.position == Lsn() && (number_of(page) < page_count_at_open_ ||
@@ -92,7 +88,7 @@ Result<> PageFiles::take_room(PageId page) {
   if (version.logged) {
     if (!set_spare(page, false)) TRY(refill(page, kLoggedRefillPages));
     promised_[page] = version.position;
-  } else if (is_new_and_blank(page, version) && !lacks_pages_) {
+  } else if (version.position == Lsn() && number_of(page) >= page_count_at_open_ && !lacks_pages_) {
     TRY(refill(page, kLoggedRefillPages));  // Its neighbours are likely to be logged.
   } else if (!refilled_.contains(number_of(page) / kRefillPages)) {
     TRY(refill(page, kRefillPages));
@@ -104,7 +100,8 @@ Result<> PageFiles::take_room(PageId page) {
 Result<> PageFiles::expect_logged(PageId page) {
   TRY(grow(number_of(page) + 1, Growth::kSparseWithSlack));
   const PageVersion version = TRY(version_of(page));
-  if (!version.hole && !version.logged && !is_new_and_blank(page, version)) set_spare(page, true);
+  // An earlier run may have left a blank page without a place, and take_room() trusts this bit.
+  if (!version.hole && !version.logged && version.position != Lsn()) set_spare(page, true);
   return {};
 }
 

@@ -245,6 +245,18 @@ TEST_F(Logged, NewValuesTakeNoPlacesButAPageAmongThemDoes) {
   EXPECT_FALSE(files_of(node_).may_lack_place(next + 40, {}));
 }
 
+TEST_F(Logged, APageTakesItsPlaceFromAValueThatARestartFoundBlank) {
+  fill('a');
+  CHECK(node_.log->saved().wait(node_.log->end()));
+  must(files_of(node_).sync());  // The files' growth is durable, and no value's version is.
+  restart();
+  checkpoint(node_);
+  ASSERT_TRUE(victim().logged);
+  const std::uint64_t before = files_of(node_).occupied_bytes();
+  (void)must(node_.cache->pin_new(kVictim));
+  EXPECT_GE(files_of(node_).occupied_bytes(), before + kPageBytes);
+}
+
 TEST_F(Logged, APlaceThatIsBeingWrittenIsNotGivenBack) {
   fill('a');
   checkpoint(node_);
