@@ -7,6 +7,7 @@
 #include "log/fixture.h"
 #include "log/kept/pack.h"
 #include "runtime/device.h"
+#include "runtime/fault.h"
 
 namespace tideline {
 namespace {
@@ -113,20 +114,36 @@ TEST_F(LoneCollector, PutsAPackIntoAFreedSegmentAndRebuildsWhatThatLoses) {
   EXPECT_EQ(warnings, 2) << "one for each pack";
 }
 
-TEST_F(LoneCollector, LeavesABusyDiskAloneUntilTheLogHasUsedUpTheRoom) {
-  node.options.reserve_bytes = 128 * kMiB;
-  rate = kGiB;
-  write(kMiB, 8, 5);
-  // At 17 KiB for each, with records that are still in the log.
-  listed_besides.assign(kept().files().bytes() / (17 * kKiB) - needed.size(), Lsn(kGiB));
-  const File folder = must(File::open(kept().files().folder()));
-  if (folder.device().in_memory()) GTEST_SKIP() << "memory has no queue";
-  const Device::Turn backup(folder.device(), Urgency::kBulk, 256 * kKiB);
-  start();
-  ASSERT_TRUE(eventually([&] { return path_exists(kept().files().folder() / "pack.new"); }));
-  sleep_for(100ms);
-  EXPECT_THAT(packs(), testing::IsEmpty());
+// It has begun a pack beside a backup that never pauses, and has room to wait.
+class WaitingCollector : public LoneCollector {
+ protected:
+  void SetUp() override {
+    node.options.reserve_bytes = 128 * kMiB;
+    rate = kGiB;
+    write(kMiB, 8, 5);
+    // At 17 KiB for each, with records that are still in the log.
+    listed_besides.assign(kept().files().bytes() / (17 * kKiB) - needed.size(), Lsn(kGiB));
+    const File folder = must(File::open(kept().files().folder()));
+    if (folder.device().in_memory()) GTEST_SKIP() << "memory has no queue";
+    backup.emplace(folder.device(), Urgency::kBulk, 256 * kKiB);
+    start();
+    ASSERT_TRUE(eventually([&] { return path_exists(kept().files().folder() / "pack.new"); }));
+    sleep_for(100ms);
+    EXPECT_THAT(packs(), testing::IsEmpty());
+  }
+
+  std::optional<Device::Turn> backup;
+};
+
+TEST_F(WaitingCollector, LeavesABusyDiskAloneUntilTheLogHasUsedUpTheRoom) {
   flushed = Lsn(64 * kMiB);
+  EXPECT_TRUE(eventually([&] { return !packs().empty(); }));
+  EXPECT_EQ(count_right(), needed.size());
+}
+
+// A full disk stops the log.
+TEST_F(WaitingCollector, OrUntilOthersHave) {
+  const ArmedFault full("log.kept.disk_space", [] { return fail(ErrorCode::kDiskFull, "full"); });
   EXPECT_TRUE(eventually([&] { return !packs().empty(); }));
   EXPECT_EQ(count_right(), needed.size());
 }

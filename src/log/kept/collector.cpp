@@ -67,15 +67,21 @@ Collector::Collector(KeptLog& kept, Bin& bin, const LogOptions& options, Load lo
       thread_(start_task("log-collector", [this](const std::stop_token& stop) { run(stop); })) {}
 
 Result<ReservedDisk> Collector::disk() const {
-  return with_reserve(TRY(disk_space(files_.folder())), options_.reserve_bytes);
+  ReservedDisk found = with_reserve(TRY(disk_space(files_.folder())), options_.reserve_bytes);
+  if (!fault_point("log.kept.disk_space")) found.free_bytes = 0;
+  return found;
+}
+
+// Others may fill the disk too.
+bool Collector::is_near_reserve() const {
+  const Result<ReservedDisk> found = disk();
+  return found && found->free_bytes < 4 * found->reserve_bytes;
 }
 
 bool Collector::is_due(Duration since_last) const {
   const std::uint64_t uncounted = files_.uncounted_bytes();
   if (uncounted > files_.bytes() / kUncountedShare) return true;
-  // Others may fill the disk too.
-  const Result<ReservedDisk> found = disk();
-  const bool is_short = found && found->free_bytes < 4 * found->reserve_bytes;
+  const bool is_short = is_near_reserve();
   if (uncounted > 0 && is_short) return since_last >= kShareWhenShort * census_time_;
   return (uncounted > 0 || is_short) &&
          since_last >= std::max(kLeisurelyShare * census_time_, kLeisurelyPause);
@@ -314,7 +320,10 @@ Result<Collector::Written> Collector::write_pack(const RecordFile& pack, std::ui
   Device& device = file.device();
   PackWriter writer(std::move(file), pack.pack, ends.size());
   const std::uint64_t gain = replaced_bytes - std::min(replaced_bytes, most_bytes);
-  const auto may_wait = [&] { return load_.flushed() < Lsn(due_at_offset_) && !stop.stop_requested(); };
+  // A full disk stops the log, which then never gets that far.
+  const auto may_wait = [&] {
+    return load_.flushed() < Lsn(due_at_offset_) && !stop.stop_requested() && !is_near_reserve();
+  };
   std::array<Bytes, kBatchRecords> records;
   for (std::size_t first = 0; first < ends.size(); first += kBatchRecords) {
     const Device::SpareTime spare_time(device, may_wait);

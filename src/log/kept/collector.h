@@ -42,6 +42,7 @@ class Collector {
   };
 
   void run(const std::stop_token& stop);
+  [[nodiscard]] bool is_near_reserve() const;
   [[nodiscard]] bool is_due(Duration since_last) const;
   [[nodiscard]] std::vector<SharedRecordFile> find_lost_files() const;
   Result<> collect(const std::stop_token& stop);
