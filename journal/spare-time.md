@@ -106,3 +106,4 @@ The third row's cache is under 64 MiB, where edits get only a quarter of it. It 
 
 - That reads and writes cost this disk alike. The scheduler still charges them so.
 - That a model of the disk in the process could compare latencies. The machine was too crowded for any time to count.
+- That a wait which ends with the room needs no other end. Others can fill the disk, which stops the log by which the collector measures its room. And a merger that waits retires no frames.

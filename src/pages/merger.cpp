@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kBatchPages = 128;
 constexpr std::size_t kMostFilledBatchPages = 192;
 constexpr int kThreads = 3;  // One works on a batch while the others wait for the disk.
+constexpr Duration kLongestWait = 1s;
 
 struct Staging {
   AlignedBuffer buffer;
@@ -173,10 +174,10 @@ void Merger::run(const std::stop_token& stop) {
     std::vector<PageId> in_the_way = table_.retire_surplus();
     sort_and_deduplicate(in_the_way);
     (void)write(in_the_way, Lsn::max(), Frames::kFreed, stop);  // Or else the evictor will.
-    // The frames must go on making way for the edits.
-    const auto may_wait = [&, reserved = pending_.reserved().load()] {
+    // The frames must go on making way for the edits, and for versions and stubs, which grow without a word.
+    const auto may_wait = [&, reserved = pending_.reserved().load(), until = now() + kLongestWait] {
       return pending_.crowded() && pending_.budget().may_wait(pending_.memory()) &&
-             pending_.reserved() == reserved && !stop.stop_requested();
+             pending_.reserved() == reserved && now() < until && !stop.stop_requested();
     };
     std::optional<Device::SpareTime> spare_time;
     if (writer_.files().page_count() > 0) spare_time.emplace(writer_.files().device(), may_wait);

@@ -1,5 +1,6 @@
 // Dirty pages that leave the cache unwritten.
 #include "pages/parts.h"
+#include "runtime/device.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
 #include "support/page_load.h"
@@ -57,6 +58,25 @@ TEST(Merging, TakesAPrimarysEditsWhereItsGroupsAreFull) {
   node.crash();
   node.lead();
   EXPECT_EQ(contents_of(*node.cache, kPages), expected);
+}
+
+TEST(Merging, GoesOnThoughTheLogIsAlwaysHeldUp) {
+  TestStorage node({.cache_bytes = 8 * kMiB, .redo_time = 1h});
+  node.lead();
+  make_files_hold_all(node);
+  const Task slow_flushes = start_task("flusher", [&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const Device::Turn flush(node.cache->parts().files->device(), Urgency::kCommit, kMiB);
+      sleep_for(50ms, stop);
+    }
+  });
+  const auto counts = [&] { return node.cache->statistics(); };
+  for (std::mt19937_64 random(7); counts().pages_merged == 0;) {
+    touch_pages(*node.cache, random, kAll, 10);
+    ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+    for (const Instant end = now() + 60s; counts().merge_backlog_bytes > 0; sleep_for(1ms))
+      ASSERT_LT(now(), end);
+  }
 }
 
 // Of the pages between those with edits, some were written before and some never.
