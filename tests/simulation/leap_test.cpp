@@ -595,6 +595,34 @@ TEST(Leap, ItIsNotWholeBeforeTheLogThatItSkippedIsArchived) {
   });
 }
 
+// It would find that log neither in its own nor in the first, and leave a hole that the others could fill.
+TEST(Leap, ItDoesNotArchiveToTheSecondRepositoryBeforeEitherHasTheLogThatItSkipped) {
+  Shape shape = shape_of(3);
+  shape.adjust = [usual = shape.adjust](Config& config) {
+    usual(config);
+    config.second_repo = kSecondRepo;
+  };
+  play_script(shape, [](Script& script) {
+    Leap leap(script);
+    leap.lose_the_primary();
+    leap.write_meanwhile();
+    script.set_repository_away(true);
+    script.sql("INSERT INTO papers VALUES ('not archived')");
+    pass(2s);
+    for (const char* which : {"store", "second"}) leap.old.machine.mounts.at(which).failing_until = Time();
+    leap.old.on_report = [usual = leap.old.on_report](std::string_view event, std::string_view message) {
+      if (event == "archive.gap") broken("wrong outcome", "n1 finds that {}", message);
+      usual(event, message);
+    };
+    leap.return_with_a_gap();
+    pass(20s);
+    script.set_repository_away(false);
+    leap.check_the_end();
+    script.shard.await_second();
+    end_run();
+  });
+}
+
 TEST(Leap, ItCatchesUpFirstIfNoOtherStandbyCouldLead) {
   play_script(shape_of(3), [](Script& script) {
     Leap leap(script);

@@ -24,6 +24,10 @@ Result<> consider(Storage& storage, RepositoryLink& link, WhichRepo which, const
   if (which == WhichRepo::kSecond) {
     if (!link.second() || in.rest() != link.second()->url())
       return fail(ErrorCode::kInvalid, "it has another `second_repo`");
+    // After a leap the first may lack that log too, and it would pass for lost.
+    if (storage.control().state().gap_from &&
+        log.start() > std::max({archived, storage.archived(), storage.in_second()}))
+      return fail(ErrorCode::kNotFound, "it lacks the log before {}", log.start());
     return link.second()->connect_to_write(stop);
   }
   if (in.rest() != link.url()) return fail(ErrorCode::kInvalid, "its `repo` is {}", link.url());
