@@ -31,6 +31,29 @@ The verdicts are model-read. No person has checked them, and only those that say
 | `test_a_crash_is_logged_*` | The signal goes to the main thread, since another got it once | The assertion is the same |
 | `LocalShard.node` | Asks again while a running node is silent | **Slightly weaker, and kept.** A node that misses the 2 s of `status` no longer fails a test by chance, or at all. No test was about that, and the fault runs judge by their own probes |
 
+## Tests that changed with sites, bequests and the faster rejoin
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RejoinDeadline.OnASlowDisk*` | Its author replaced "never 5 MiB behind" by "copies at most 4 MiB while 2.5 MiB behind" | **Weaker, and not mended.** It still needs a whole node in time, and catches a fill that crowds the log out. But nothing bounds the lag now. The reason was that the live log alone put the node behind. Segments are no longer zeroed then, so the old bound may hold again; nobody has tried it. The test was also off for a while, and came back unchanged with that fix |
+| The other two of `RejoinDeadline` | The real threshold for a leap | As strict. They are about replay, and a running standby could not leap when they were written. Load, deadline and assertions are the same |
+| `LeapChoice.ThePagesMustFitTheDeadlineAndTheDisk` | Replaced | The deadline no longer forbids a leap, and a simulation asserts that. The disk's half is as strict, in `Leaping.HoweverLongTheAbsence*` |
+| `Rejoining.OnlyANewConnection*` | Two more causes begin a rejoin | Stricter. Mere lag still begins none, and each cause must also end |
+| The harness | Removes bequests before it starts a node, unless the test has `memory_dir` | As strict: each old test meets the election that it was written for. **But few tests of processes now restart a node as users do.** Bequests are left to one test of failover, the runs that start their own nodes, the simulator and the model |
+| `test_an_election_waits_for_a_node_*` | Reboots | As strict. The crash alone has a new test, for either node |
+| `test_a_folder_that_is_not_vetted_*` | Waits for a checkpoint during which nothing is logged | As strict. Both assertions stand, and the second means something only if the first holds |
+| `test_every_health_check_and_metric_*` | Skips `tideline_follow_*` | As strict. `test_following.py` requires exactly the manual's names |
+| `test_the_read_port_spreads_*` | Readers must outlast their standby | Stricter: no retry excuses a closed reader. It kills one standby where it killed both, so no test moves a reader to the primary for lack of standbys |
+| `test_a_primary_of_the_last_release_*` | A session without a page must move, where it had to end | Stricter. Payers without keys are checked through two switchovers and a crash |
+| `test_tls_binds_the_login_*` | One byte of a request follows the protocol | As strict. The gateway's certificate must still get an answer to it |
+| `test_open_rights.py` | Deleted | Fixed. `RowSecurityTest.ExplainIsTheSame*` compares whole plans, of more forms |
+| `test_random_rights.py` | One excuse less, and more seeds | Stricter |
+| `Device.LeavesABadSpell*` | Deleted | Rightly gone, with the small window. Two tests cover spare time. `LargePack.NorIfItDropped*` keeps its 128 KiB |
+| Streams over several connections | Forced in two test files and half of the simulator's runs | Those are as strict. **Weaker elsewhere:** a megabyte a second no longer stripes a stream, so tests of processes and the torture run may never meet stripes |
+| The simulator and the model | More fault points, bequests, and ten parts in place of four | Stricter. The model keeps its old schedules. The simulator's seeds draw other runs, and each part has less to do within the same time limit |
+| The torture run | Payers without keys | Stricter. No old check is gone |
+| The rest | New cases, and helpers that moved | As strict |
+
 ## CI
 
 | Change | Verdict |
@@ -51,4 +74,5 @@ The five promises and the README's three assumptions are the same.
 - No assumption is new. If etcd goes back in time, a node that was removed or replaced while silent must stay off. That was a known issue in 0.6.0, and still is.
 - Five known losses are now listed as ones that no program can prevent. A single node's lost disk is only an assumption, and no longer a known issue.
 - There are new refusals and waits: `node add` without a standby, a restore without the other repository, `rollback` beside 0.6.0, and a sequence that is a leap ahead of the archive.
+- An unplanned `promote` gives up what the other site had not archived, without `--accept-data-loss`. It asks first.
 - Releases up to 0.5.0 no longer run beside this one.
