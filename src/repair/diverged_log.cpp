@@ -40,6 +40,22 @@ Result<> remove_old_lists(const Path& data_dir) {
   return {};
 }
 
+Result<> store_list(const Path& data_dir, const Discarded& discarded) {
+  Bytes payload;
+  Encoder out(payload);
+  if (discarded.unlisted_bytes > 0) out.put(discarded.unlisted_bytes);
+  out.put(discarded.fork).put(discarded.timeline).put(discarded.log_bytes);
+  for (const DiscardedCommit& commit : discarded.commits) {
+    out.put(commit.position).put(commit.time).put(commit.transaction).put_sized(commit.summary);
+  }
+  const Format& format = discarded.unlisted_bytes > 0 ? kPartialFormat : kDiscardedFormat;
+  TRY(make_directories(discarded_folder(data_dir)));
+  TRY(replace_file(file_of(data_dir, discarded), format.seal(payload)));
+  if (const Result<> removed = remove_old_lists(data_dir); !removed)
+    report_warning("rewind.old_lists_kept", "{}", removed.error().message);
+  return {};
+}
+
 bool is_kept(const Control& control, const Discarded& discarded) {
   const auto kept = read_discarded(control.data_dir());
   return kept && kept->fork == discarded.fork && kept->timeline == discarded.timeline &&
@@ -124,16 +140,7 @@ Result<DivergedLog> DivergedLog::scan(Log& log, Lsn fork, Lsn ceiling) {
 
 Result<> write_discarded(const Path& data_dir, const Discarded& discarded) {
   if (discarded.log_bytes == 0) return {};
-  Bytes payload;
-  Encoder out(payload);
-  if (discarded.unlisted_bytes > 0) out.put(discarded.unlisted_bytes);
-  out.put(discarded.fork).put(discarded.timeline).put(discarded.log_bytes);
-  for (const DiscardedCommit& commit : discarded.commits) {
-    out.put(commit.position).put(commit.time).put(commit.transaction).put_sized(commit.summary);
-  }
-  const Format& format = discarded.unlisted_bytes > 0 ? kPartialFormat : kDiscardedFormat;
-  auto written = make_directories(discarded_folder(data_dir));
-  if (written) written = replace_file(file_of(data_dir, discarded), format.seal(payload));
+  Result<> written = store_list(data_dir, discarded);
   // None of it was acknowledged, and a node that cannot rejoin cannot free its disk either.
   if (!written && written.error().code == ErrorCode::kDiskFull) {
     report_warning("rewind.discarded_not_kept", "{} discarded commits are not listed: {}",
@@ -142,10 +149,7 @@ Result<> write_discarded(const Path& data_dir, const Discarded& discarded) {
     (void)File::open(file_of(data_dir, discarded), {.create = true, .exclusive = true});
     return {};
   }
-  TRY(written);
-  if (const Result<> removed = remove_old_lists(data_dir); !removed)
-    report_warning("rewind.old_lists_kept", "{}", removed.error().message);
-  return {};
+  return written;
 }
 
 Result<> keep_discarded(DataFolder& folder, Discarded discarded) {
@@ -169,7 +173,8 @@ Result<> keep_saved_discarded(DataFolder& folder, LogSource& log, Lsn look_from,
   }));
   TRY(list_saved_rows(discarded, log, look_from, at_fork, memory_bytes));
   folder.discarded_rows.await_listing();
-  return write_discarded(folder.control().data_dir(), discarded);
+  // These were acknowledged, so a full disk must not let the node go on without the list.
+  return store_list(folder.control().data_dir(), discarded);
 }
 
 Result<> keep_discarded_log(DataFolder& folder, Lsn fork) {

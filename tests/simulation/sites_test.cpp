@@ -147,6 +147,29 @@ TEST(Sites, ALostSiteRewindsAndListsExactlyWhatTheOtherLacks) {
   });
 }
 
+TEST(Sites, NoNodeRewindsBeforeItsDiskHasRoomForTheList) {
+  play_sites([](Script&, Sites& sites) {
+    sites.found_west();
+    sites.set_cut_off(true);
+    // The list has each version, so it is far larger than the pages that the rewind takes back.
+    sites.sql(sites.east,
+              "INSERT INTO payments (amount, receipt) SELECT -n, repeat('x', 1000) "
+              "FROM generate_series(1, 200) n");
+    for (int version = 0; version < 40; ++version)
+      sites.sql(sites.east, "UPDATE payments SET amount = amount - 1");
+    lose(sites, sites.east, sites.west);
+    sites.set_cut_off(false);
+    Sites::power_on(sites.east);
+    sites.await_fence(sites.east);
+    for (Host* host : sites.east.hosts) host->disk().capacity = host->disk().volume.used_bytes() + 10 * kMiB;
+    sites.follow(sites.east, sites.west);
+    pass(10s);
+    for (Host* host : sites.east.hosts) host->disk().capacity = simulated::Disk().capacity;
+    sites.await_health(sites.east);
+    sites.account_for_payments(sites.west, &sites.east);
+  });
+}
+
 // The first repository lets the old primary go beyond the leap that the follower knows of.
 TEST(Sites, TheOldSiteKeepsItsLostNumbersThroughItsRewind) {
   play_sites([](Script&, Sites& sites) {
@@ -317,6 +340,40 @@ TEST(Sites, TakeTurnsWithBackupsFreedPagesAndPowerCuts) {
       sites.await_same_rows(*leader, *follower);
       sites.compare_pages_of(*follower);
     }
+  });
+}
+
+// One node of either site loses its power at a step of the command, which the operator then repeats.
+void change_places_despite_a_power_cut(Script& script, Sites& sites, const Site& from, const Site& to) {
+  script.faults.set_trap(
+      dice().pick(std::array{"promote.fenced", "fence.writes_stopped", "fence.recorded", "fence.promised",
+                             "election.before_claim", "election.claimed", "election.fenced",
+                             "promotion.timeline_started", "promotion.before_record", "promotion.recorded",
+                             "promotion.before_bootstrap", "promotion.writable", "archive.before_history",
+                             "archive.after_history", "archive.before_chunk"}),
+      [](Host& host) { host.cut_power(dice().spread(100ms, 10s)); });
+  const bool planned = dice().one_in(2);
+  const Task old_payer = sites.pay_at(from);
+  const Task new_payer = sites.pay_at(to);
+  sites.await_payments(20);
+  for (int tries = 0; !sites.record(to).follows.empty(); ++tries, pass(dice().spread(10ms, 5s))) {
+    if (tries > 20) broken("stuck", "{} cannot be promoted", to.name);
+    (void)sites.promote(to, {.planned = planned && tries < 2});
+  }
+  sites.await_health(to);
+  sites.await_fence(from);
+  sites.await_payments(20);
+}
+
+TEST(Sites, APromotionSurvivesAPowerCutAtAnyStep) {
+  play_sites([](Script& script, Sites& sites) {
+    sites.found_west();
+    change_places_despite_a_power_cut(script, sites, sites.east, sites.west);
+    if (sites.record(sites.west).breaks.last_promotion().kind == Break::Kind::kMove)
+      sites.account_for_payments(sites.west);
+    bring_back(sites, sites.east, sites.west);
+    sites.account_for_payments(sites.west, &sites.east);
+    sites.await_same_rows(sites.east, sites.west);
   });
 }
 
