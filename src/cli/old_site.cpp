@@ -76,8 +76,8 @@ Result<> follow(const Flags& flags) {
   for (const NodeView& node : survey.nodes) {
     if (node.answers()) running.push_back(node.member.name);
   }
-  const auto log_end = [](const NodeView& node) { return node.position("flushed_lsn"); };
-  const std::string& fullest = std::ranges::max_element(survey.nodes, {}, log_end)->member.name;
+  // An earlier primary may have a longer log, which was never saved.
+  const std::string& fullest = std::ranges::max_element(survey.nodes, {}, &NodeView::log_tip)->member.name;
   TRY(link.await_serving(running));
   if (flags.json) {
     print_json({{"follows", source}, {"longest_log", fullest}, {"seconds", to_seconds(now() - began)}});
@@ -97,17 +97,22 @@ Result<> follow(const Flags& flags) {
 
 Result<> pass_fence(const ShardLink& link, const ShardRecord& record, bool accept_data_loss) {
   const Config& config = link.config();
-  const Config place = record.fenced_in == config.second_repo ? config.for_second() : config;
-  const Result<Sign> sign = look_into(place, record);
-  if (sign == Sign::kTakenOver) return fail(ErrorCode::kDenied, "{}", repo::describe_fence(place.repo));
-  if (!sign && !accept_data_loss) {
-    return fail(sign.error().code,
+  // The other site may archive to only one of them, and have left no more than its fence in the other.
+  std::optional<Error> unseen;
+  for (const Config& place : {config, config.for_second()}) {
+    const Result<Sign> sign = look_into(place, record);
+    if (sign == Sign::kTakenOver) return fail(ErrorCode::kDenied, "{}", repo::describe_fence(place.repo));
+    if (!sign) unseen = sign.error();
+  }
+  if (unseen && !accept_data_loss) {
+    return fail(unseen->code,
                 "the other site may have been promoted, and {}. To give up all that it has acknowledged, add "
                 "--accept-data-loss",
-                sign.error().message);
+                unseen->message);
   }
   std::optional<std::uint64_t> term;
-  if (sign) {
+  if (!unseen) {
+    const Config place = record.fenced_in == config.second_repo ? config.for_second() : config;
     TRY(keep_owners(place));
     const auto repository = TRY(repo::Repository::open(repository_options(place, record.id)));
     TRY(repo::withdraw_answer(*repository, record.timeline, interruption()));

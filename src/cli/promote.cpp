@@ -6,6 +6,7 @@
 #include "cli/output.h"
 #include "cli/shard_link.h"
 #include "node/config/units.h"
+#include "repo/archive/fence.h"
 
 namespace tideline::cli {
 namespace {
@@ -25,9 +26,7 @@ Result<Member> choose_leader(const Survey& survey) {
   if (survey.record->follows.empty())
     return fail(ErrorCode::kInvalid, "the shard follows no other, so there is nothing to promote");
   const auto merit = [&](const NodeView& node) {
-    return std::tuple(node.serves(), !survey.record->is_barred(node.member.name),
-                      node.answers() ? node.status.value("timeline", std::uint64_t{0}) : 0,
-                      node.position("flushed_lsn"));
+    return std::tuple(node.serves(), !survey.record->is_barred(node.member.name), node.log_tip());
   };
   const NodeView& best = *std::ranges::max_element(survey.nodes, {}, merit);
   if (best.serves()) return best.member;
@@ -72,6 +71,8 @@ Result<NodeView> await_writes(const ShardLink& link, const Member& leader) {
 }
 
 Result<> call_off(const Flags& flags, const ShardLink& link, const ShardRecord& record) {
+  // That asks for a move back, and calling off may give up what the other site has acknowledged.
+  if (flags.planned) return fail(ErrorCode::kDenied, "{}", repo::describe_fence(record.fenced_in));
   if (!flags.yes) TRY(confirm("Call off the other site's promotion, and go on here?"));
   TRY(pass_fence(link, record, flags.accept_data_loss));
   if (flags.json) {

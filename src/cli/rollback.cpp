@@ -26,6 +26,7 @@
 #include "runtime/fault.h"
 #include "runtime/task.h"
 #include "shard/rollback.h"
+#include "shard/sites.h"
 
 namespace tideline::cli {
 namespace {
@@ -145,6 +146,8 @@ Result<> roll_back_stopped(const RollbackFlags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
   const Config config = TRY(config_of(link, flags.node));
   const ShardRecord before = TRY(link.store().read(config.shard));
+  // It would take both repositories from the shard that it follows.
+  if (!before.follows.empty()) return fail(only_follows());
   const Survey survey = link.survey();
   TRY(survey.require_member(flags.node));
   if (std::ranges::count(flags.losses.members, flags.node) > 0)

@@ -36,6 +36,10 @@ struct NodeView {
   [[nodiscard]] bool has_gap() const { return answers() && status.value("has_gap", false); }
   // Zero for a silent node.
   [[nodiscard]] Lsn position(const char* field) const;
+  // Its timeline's number, and what it has flushed.
+  [[nodiscard]] std::pair<std::uint64_t, Lsn> log_tip() const {
+    return {answers() ? status.value("timeline", std::uint64_t{0}) : 0, position("flushed_lsn")};
+  }
   [[nodiscard]] std::optional<ShardRecord> remembered_record() const;
   [[nodiscard]] std::uint64_t remembered_generation() const {
     return remembered_record().value_or(ShardRecord{}).generation;

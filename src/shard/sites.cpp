@@ -29,8 +29,9 @@ ShardRecord as_follower(ShardRecord record, const std::string& url, std::uint64_
 }
 
 ShardRecord past_fence(ShardRecord record, std::optional<std::uint64_t> term, std::uint64_t claim_id) {
-  // The other site has the next term.
-  record.claimed = {first_timeline_of(term.value_or(term_of(record.claimed) + 2)), claim_id};
+  // Each try at a promotion has used a term up, and of two sites in one term neither stops the other.
+  constexpr std::uint64_t kMostTries = 30;
+  record.claimed = {first_timeline_of(term.value_or(term_of(record.claimed) + kMostTries + 1)), claim_id};
   record.claimant.clear();
   record.fenced_in.clear();
   if (!term) record.breaks.add({.kind = Break::Kind::kPromotion, .timeline = record.claimed});

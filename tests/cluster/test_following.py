@@ -107,6 +107,18 @@ def test_it_refuses_what_needs_a_primary(new_shard, source, folder):
     assert not (folder / "nothing").exists()
 
 
+def test_no_restored_folder_there_takes_the_repository_from_the_first_shard(new_shard, source):
+    source.run("restore-point", "good")
+    pay(source)
+    far = follow(new_shard, source, standbys=0)
+    far.run("cluster", "stop", "n1")
+    shutil.rmtree(far.dir / "n1")
+    far.run("restore", "--into", far.dir / "n1", "--to-name", "good")
+    assert "follows another" in far.refusal("rollback", "n1", "--yes", "--accept-data-loss")
+    pay(source)
+    source.await_archive()
+
+
 def test_it_restarts_and_is_promoted_without_the_repository(new_shard, source, folder):
     pay(source)
     far = follow(new_shard, source)
@@ -157,6 +169,22 @@ def test_a_delay_holds_commits_back_until_a_promotion(new_shard, source):
     source.down()
     eventually("it has seen that log", lambda: far.node("n1")["lag_bytes"])
     assert far.sql(IDS) == [(1,)]
+    far.run("promote", "--yes")
+    assert far.sql(IDS) == [(1,), (2,)]
+
+
+def test_a_repository_that_is_away_costs_no_delayed_commits_unasked(new_shard, source, folder):
+    pay(source)
+    far = follow(new_shard, source, standbys=0)
+    await_rows(far, [(1,)])
+    far.run("cluster", "up", "--delay", "1h")
+    far.down()
+    pay(source)
+    source.down()
+    (source.dir / "repo").rename(folder / "away")
+    far.run("cluster", "up")
+    assert "--accept-data-loss" in far.refusal("promote", "--yes")
+    (folder / "away").rename(source.dir / "repo")
     far.run("promote", "--yes")
     assert far.sql(IDS) == [(1,), (2,)]
 

@@ -1,7 +1,7 @@
 """A site that another has replaced stands down, and comes back by a rewind as that one's follower."""
 
 import pytest
-from harness import STEADY, Payments, eventually, position
+from harness import STEADY, Payments, connect, eventually, position
 
 ROWS = "SELECT id, amount FROM payments ORDER BY id"
 NODES = ("n1", "n2")
@@ -33,6 +33,12 @@ def await_fenced(site):
     eventually("it advises the way back", lambda: "tideline follow" in " ".join(site.status()["problems"]))
     for name in NODES:
         site.await_state(name, "catching_up")
+
+
+def leave_only_a_fence(repository):
+    """As a promotion does that gets no further."""
+    (repository / "fences").mkdir()
+    (repository / "fences" / f"{1:016}").write_text("a mark")
 
 
 def test_a_planned_move_there_and_back_loses_nothing(sites):
@@ -119,8 +125,7 @@ def test_a_promotion_that_never_finishes_can_be_called_off(new_shard):
     shard.sql(Payments.TABLE)
     shard.await_archive()
     with Payments(shard.conninfo()) as payments:
-        (shard.dir / "repo/fences").mkdir()
-        (shard.dir / "repo/fences" / f"{1:016}").write_text("of a site that was lost just then")
+        leave_only_a_fence(shard.dir / "repo")
         await_fenced(shard)
         shard.run("promote", "--yes")
         payments.await_more()
@@ -131,8 +136,72 @@ def test_a_promotion_that_never_finishes_can_be_called_off(new_shard):
 
 def test_a_planned_move_trusts_no_answer_to_an_earlier_fence(sites, folder):
     east, west = sites
-    (folder / "west-repo/fences").mkdir()
-    (folder / "west-repo/fences" / f"{1:016}").write_text("of a move that was interrupted")
+    leave_only_a_fence(folder / "west-repo")
     eventually("the old site answers", lambda: list(folder.glob("west-repo/fences/stopped-*")))
     assert "may have called off" in west.refusal("promote", "--planned", "--yes")
     assert not west.json("promote", "--yes")["lacks_nothing"]
+
+
+def test_calling_off_without_the_repository_stops_a_site_that_was_promoted_at_its_second_try(sites, folder):
+    east, west = sites
+    leave_only_a_fence(folder / "west-repo")
+    await_fenced(east)
+    west.run("promote", "--yes")
+    west.sql("INSERT INTO payments VALUES (1, 111)")
+    west.await_archive()
+    assert "tideline follow" in east.refusal("promote", "--yes", "--accept-data-loss")
+
+    cut_off = [f"--set=repo={folder / 'nothing'}", f"--set=second_repo={folder / 'nothing-either'}"]
+    assert "--accept-data-loss" in east.refusal("promote", "--yes", *cut_off)
+    east.run("promote", "--yes", "--accept-data-loss", *cut_off)
+    await_fenced(west)
+    east.await_archive()
+    fullest = west.json("follow")["longest_log"]
+    assert "(id)=(1)" in west.run("discarded", fullest).stdout
+
+
+def test_no_move_is_called_off_by_mistake(sites, folder):
+    east, west = sites
+    east.run("cluster", "down")
+    east.run("cluster", "up", "--set", "second_repo=")
+    leave_only_a_fence(folder / "east-repo")
+    await_fenced(east)
+    assert "tideline follow" in east.refusal("promote", "--planned", "--yes")
+
+    (folder / "east-repo").rename(folder / "cut-off")
+    west.run("promote", "--yes")
+    west.await_archive()
+    west.down()
+    (folder / "cut-off").rename(folder / "east-repo")
+    assert "tideline follow" in east.refusal("promote", "--yes", f"--set=second_repo={folder / 'west-repo'}")
+
+
+def test_the_return_names_the_node_with_the_last_payments_and_not_an_earlier_primary(
+    memory_dir, new_shard, folder
+):
+    east = new_shard("east").up(settings=[STEADY, f"second_repo={folder / 'west-repo'}"])
+    east.sql(Payments.TABLE)
+    goal = east.saved()
+    eventually("it is in both", lambda: position(east.status()["second_repo"]["archived_lsn"]) >= goal)
+    west = new_shard("west").up("--follow", folder / "west-repo", standbys=0)
+    (folder / "west-repo").rename(folder / "cut-off")
+
+    with connect(east.conninfo("n1"), autocommit=True) as unanswered:
+        east.kill("n2", "n3")
+        unanswered.pgconn.send_query(b"INSERT INTO payments SELECT -n, n FROM generate_series(1, 20000) n")
+        eventually("n1 has a long tail", lambda: position(east.node("n1")["flushed_lsn"]) > goal + 100_000)
+        east.kill("n1")
+        unanswered.close()
+    for name in ("n2", "n3"):
+        east.run("cluster", "start", name, check=False)
+    east.run("failover", "--yes", check=False)
+    east.primary(other_than="n1")
+    east.sql("INSERT INTO payments VALUES (1, 111)")
+    east.kill("n2", "n3")
+
+    (folder / "cut-off").rename(folder / "west-repo")
+    west.run("promote", "--yes")
+    west.await_archive()
+    assert "tideline follow" in east.refusal("cluster", "up")
+    eventually("all show their log", lambda: all(each.get("flushed_lsn") for each in east.status()["nodes"]))
+    assert "(id, amount)=(1, 111)" in east.run("discarded", east.json("follow")["longest_log"]).stdout

@@ -23,9 +23,9 @@ Result<> put_fence(Repository& repository, std::uint64_t term, const std::stop_t
 
 // A shard looks only for the term after its own, so none may be left out.
 Result<> put_fences_until(Repository& repository, std::uint64_t last, const std::stop_token& stop) {
-  for (std::uint64_t term = 1; term <= last; ++term) {
-    if (!TRY(repository.store().has(fence_key(term), stop))) TRY(put_fence(repository, term, stop));
-  }
+  std::uint64_t term = last;
+  while (term > 0 && !TRY(repository.store().has(fence_key(term), stop))) --term;
+  while (term < last) TRY(put_fence(repository, ++term, stop));
   return {};
 }
 
@@ -69,7 +69,7 @@ Result<FenceOutcome> fence_off(Repository& repository, Duration patience, const 
 
 Result<> take_over(Repository& repository, const History& history, const std::stop_token& stop) {
   const std::uint64_t term = term_of(history.newest());
-  if (!TRY(repository.store().has(fence_key(term), stop))) TRY(put_fences_until(repository, term, stop));
+  TRY(put_fences_until(repository, term, stop));
   // Its archiver may have begun already, but only a claim removes the pulses of the old term.
   const ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository, 0, stop));
   if (archive.history().newest() == Timeline() || term_of(archive.claim().history.newest()) >= term)

@@ -38,7 +38,7 @@ class Promotion {
     record_ = TRY(links_.records.refresh(stop_));
     TRY(check_shard());
     TRY(unless_unreachable(read_archive()));
-    const Result<> reachable = archive_ ? check_reach() : Result<>();
+    const Result<> reachable = archive_ ? check_reach() : check_knows_of_no_more();
     if (!request_.accept_data_loss) TRY(reachable);
     // A fence that is not heeded now would stop that shard after its upgrade.
     if (request_.planned && !archive_->heeds_fence) {
@@ -113,6 +113,16 @@ class Promotion {
       return TRY(repo::ArchiveIndex::open(*repository_, log.history, stop)).require(own.end, log.end);
     });
     return whole ? whole : cannot_reach(whole.error().message);
+  }
+
+  // The repository may be away only for a moment, and hold all the commits of a delay.
+  Result<> check_knows_of_no_more() const {
+    const Lsn end = standing_.report().end;
+    if (record_.follow_delay == 0s && links_.following.status().archive_end <= end) return {};
+    return fail(ErrorCode::kUnavailable,
+                "the repository may hold commits that {} has yet to fetch, and cannot be used: {}. Bring it "
+                "back, or add --accept-data-loss to go on from {}",
+                links_.config.name, unreachable_, end);
   }
 
   Result<> cannot_reach(const std::string& why) const {
