@@ -59,7 +59,9 @@ class Machines(Shard):
         for node in ("n1", "n2", "n3"):  # Two are enough for the above.
             harness.eventually("etcd is whole", lambda node=node: self.started_in_etcd(node) == 3)
         # Until a member that started late is noted, the loss of another needs the repository.
-        self.await_noted_etcd()
+        # Only a primary notes it.
+        if not self.status().get("follows"):
+            self.await_noted_etcd()
 
     def started_in_etcd(self, node):
         """How many members of etcd have started, as far as this node's knows."""
