@@ -49,6 +49,7 @@ The verdicts are model-read. No person has checked them, and only those that say
 | `test_open_rights.py` | Deleted | Fixed. `RowSecurityTest.ExplainIsTheSame*` compares whole plans, of more forms |
 | `test_random_rights.py` | One excuse less, and more seeds | Stricter |
 | `Device.LeavesABadSpell*` | Deleted | Rightly gone, with the small window. Two tests cover spare time. `LargePack.NorIfItDropped*` keeps its 128 KiB |
+| `LoneCollector.LeavesABusyDiskAlone*` | Its set-up is a fixture, shared with a new test | As strict. Each step and assertion is kept. Both are skipped in memory |
 | Streams over several connections | Forced in two test files and half of the simulator's runs | Those are as strict. **Weaker elsewhere:** a megabyte a second no longer stripes a stream, so tests of processes and the torture run may never meet stripes |
 | The simulator and the model | More fault points, bequests, and ten parts in place of four | Stricter. The model keeps its old schedules. The simulator's seeds draw other runs, and each part has less to do within the same time limit |
 | The torture run | Payers without keys | Stricter. No old check is gone |
