@@ -52,6 +52,7 @@ The verdicts are model-read. No person has checked them, and only those that say
 | `LoneCollector.LeavesABusyDiskAlone*` | Its set-up is a fixture, shared with a new test | As strict. Each step and assertion is kept. Both are skipped in memory |
 | Streams over several connections | Forced in two test files and half of the simulator's runs | Those are as strict. **Weaker elsewhere:** a megabyte a second no longer stripes a stream, so tests of processes and the torture run may never meet stripes |
 | The simulator and the model | More fault points, bequests, and ten parts in place of four | Stricter. The model keeps its old schedules. The simulator's seeds draw other runs, and each part has less to do within the same time limit |
+| `Machines.start_all` | A follower does not wait until etcd's processes are noted. `test_on_real_machines_*` waits after the promotion | As strict. That was set-up, and other shards still wait. It shows that a follower never notes a member of etcd that started late, and no test loses another member then |
 | The torture run | Payers without keys | Stricter. No old check is gone |
 | The rest | New cases, and helpers that moved | As strict |
 
