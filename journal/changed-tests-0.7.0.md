@@ -35,7 +35,7 @@ The verdicts are model-read. No person has checked them, and only those that say
 
 | Test | Change | Verdict |
 |---|---|---|
-| `RejoinDeadline.OnASlowDisk*` | Its author replaced "never 5 MiB behind" by "copies at most 4 MiB while 2.5 MiB behind" | **Weaker, and not mended.** It still needs a whole node in time, and catches a fill that crowds the log out. But nothing bounds the lag now. The reason was that the live log alone put the node behind. Segments are no longer zeroed then, so the old bound may hold again; nobody has tried it. The test was also off for a while, and came back unchanged with that fix |
+| `RejoinDeadline.OnASlowDisk*` | Its author replaced "never 5 MiB behind" by "copies at most 4 MiB while 2.5 MiB behind" | That was weaker, since nothing bounded the lag, so both are now checked. The test's own four seeds pass. Of sixteen, **seed 10 falls 6 MiB behind,** which is an open fault: the live log alone may put that node behind before writes are held |
 | The other two of `RejoinDeadline` | The real threshold for a leap | As strict. They are about replay, and a running standby could not leap when they were written. Load, deadline and assertions are the same |
 | `LeapChoice.ThePagesMustFitTheDeadlineAndTheDisk` | Replaced | The deadline no longer forbids a leap, and a simulation asserts that. The disk's half is as strict, in `Leaping.HoweverLongTheAbsence*` |
 | `Rejoining.OnlyANewConnection*` | Two more causes begin a rejoin | Stricter. Mere lag still begins none, and each cause must also end |

@@ -106,20 +106,22 @@ TEST(RejoinDeadline, OnASlowDiskAFillGivesWayToTheLogAndEndsInTime) {
     slow.disk().bytes_per_second = 7 * kMiB;
     script.start(slow);
     script.await("n3 serves with a gap", [&] { return slow.has_gap(); });
-    // At some settings, the live log alone puts it behind until writes are held.
     constexpr std::uint64_t kHalfASecond = 5 * kMiB / 2;
     std::uint64_t lacked = 0;
     std::uint64_t copied_while_behind = 0;
+    std::uint64_t most_behind = 0;
     const bool whole = write_until(primary, kDeadline, [&] {
       const auto standby = std::ranges::find(primary.status->standbys, "n3", &StandbyProgress::name);
       const std::uint64_t lacks = slow.status->pages.absent_bytes;
-      if (primary.status->saved.bytes_since(standby->replayed) > kHalfASecond)
-        copied_while_behind += lacked - std::min(lacked, lacks);
+      const std::uint64_t behind = primary.status->saved.bytes_since(standby->replayed);
+      most_behind = std::max(most_behind, behind);
+      if (behind > kHalfASecond) copied_while_behind += lacked - std::min(lacked, lacks);
       lacked = lacks;
       return slow.serves() && !slow.has_gap();
     });
     if (!whole || copied_while_behind > 4 * kMiB)
       broken("wrong outcome", "whole: {}; it copied {} MiB while behind", whole, copied_while_behind / kMiB);
+    if (most_behind > 5 * kMiB) broken("wrong outcome", "it fell {} KiB behind", most_behind / kKiB);
   });
 }
 
