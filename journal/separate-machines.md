@@ -76,3 +76,10 @@ An hour earlier, on yet other machines, 0.2.0 had made 42,100 `ledger` and 11,60
 
 One run at 20 GB failed before it began. The fill outran a standby's link, 8 GiB of log was kept for it, and the disk of 24 GB
 refused the writes, as it should. The next fill paused between batches.
+
+## 0.7.0, with a power loss
+
+Does the drill hold 40,000 payments a second on five separate machines with their own disks, with rows sixteen times the cache,
+and with a power loss of the primary in it? One machine cannot say, since its five nodes share the processors and one disk.
+Nor have two changes run over real links: a standby uses one conduit until that is busy, and [standbys fill a gap](filling-a-gap.md).
+Five nodes and one client are the least that can answer.
