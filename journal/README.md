@@ -209,7 +209,7 @@ names. [The manual](../README.md#manual) and the `README.md` of each folder unde
 | [Full size on 0.7.0](full-size-0.7.0.md) | Every run in turn with 0.6.0, and each target |
 | [The baseline of 0.6.0](baseline-0.6.0.md) | Each rig's runs, and how a rig keeps its primary on the disk |
 | [The baseline](baseline.md) | `cb67008` against later versions |
-| [Separate machines](separate-machines.md) | What limited the first runs with a machine for each node |
+| [Separate machines](separate-machines.md) | What limited the first runs with a machine for each node, and 0.7.0 there with a power loss |
 | [Performance](performance-0.2.1.md) and [scale](scale-0.2.1.md) of 0.2.1 | That version's figures and targets |
 | [Performance of 0.3.0](performance-0.3.0.md) | The same |
 

@@ -83,3 +83,85 @@ Does the drill hold 40,000 payments a second on five separate machines with thei
 and with a power loss of the primary in it? One machine cannot say, since its five nodes share the processors and one disk.
 Nor have two changes run over real links: a standby uses one conduit until that is busy, and [standbys fill a gap](filling-a-gap.md).
 Five nodes and one client are the least that can answer.
+
+**It does not.** With a sixteenth cached the shard carries about 27,000 a second, and 0.6.0 about 16,000. It holds 40,000 through
+the power loss with about a third cached. No run lost a payment.
+
+### Method
+
+Five virtual machines with 8 cores of an AMD EPYC and 32 GiB each ran a node, in three zones, and three of them ran etcd. A sixth ran
+`tideline-load` and MinIO. TLS and the archive were on. 0.7.0 was a plain build of 1d03b76b. Each figure is from one run.
+
+| Part | What it gave |
+|---|---|
+| Links | A tunnel that uses the machines' cores, with a round trip of about 2 ms. From the first primary, plain TCP carried 251 MB/s on one connection, 486 on eight, and 750 to four machines |
+| Disks | 8 GiB of ext4 on a loop device, which is what bounded the data. They wrote 1.3 to 2.1 GB/s in order, and synced in 0.3 to 0.4 ms. `fio` was not run |
+
+Each run had a new shard. Runs 1 to 4 had 3.2 million accounts from `fill_aged_rows`, which make 2.3 GB, and **no receipts**. The load was 256 clients with
+`-b8 --scram-iterations=1`, connected directly. It ran flat out for 15 or 25 s, and then at a fixed rate for 65 to 130 s, with a full backup, the power loss,
+a start 10 s later, and `tideline compare`. There was no doomed batch job and no restore, and run 5 had no backup.
+
+`machines.py` cannot cut power, so a script drove its `Generator` and `Heartbeat`, and each machine noted its counters every second.
+The power loss ends the node and its etcd, and drops their unsynced writes. That takes about 0.6 s, which the pauses include, and the machine then refuses connections.
+In run 5 it was also cut off for 9 s, as a dead machine is.
+
+### Runs
+
+Runs 3 to 5 came after the miss, and answer other questions. They do not replace run 1.
+
+| | 1 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|
+| Release | 0.7.0 | 0.6.0 | 0.7.0 | 0.7.0 | 0.7.0, receipts |
+| Cache, MiB | 160 | 160 | 136 | 1,024 | 200 |
+| Data at the fixed rate, in caches | 15 to 19 | 14 to 16 | 17 to 20 | 2.3 to 3.1 | 12 to 15 |
+| Flat out, from a cold cache | 33,400 | 13,900† | 30,600 | 60,500 | 27,800 |
+| Offered | 40,000 | 40,000 | 20,000 | 40,000 | 15,000 |
+| Carried, before the backup or fault | **27,300** | **15,700**† | 20,000 | **40,000** | 15,000 |
+| Carried, over the whole run | 23,100† | 13,700† | 20,000 | 40,000 | 15,000 |
+| p99 at first, ms | 10,600 | 20,900† | 18 | 21 | 40 |
+| p99 around the backup, ms | Queued | Queued | 22 | 22 | |
+| p99 in the rejoin, ms | Queued | Queued | 37 | 61 | Queued |
+| p99 after it, ms | Queued | Queued | 16 | 41 | 47 |
+| From the fault to a new primary, s | 1.0 | 0.9 | 0.8 | 0.7 | 1.2 |
+| A client's pause, median and worst, s | 2.8, 3.4† | 11.3, 13.2† | 1.1, 1.3 | 1.2, 1.5 | **10.4, 10.8** |
+| The old primary serves, by its own count, s | 1.3 | 0.8 | 1.2 | 0.8 | 2.1 |
+| A client reads there under 1 s behind, s | 5.2† | 3.4† | 1.3 | 1.0 | 3.0 |
+| It is whole, s | 7.2 | 0.8 | 6.1 | 7.1 | 2.1 |
+| It copied, GB | 2.7 | 0 | 2.5 | 2.8 | 0 |
+
+† **The client's machine was starved.** From 47 s into run 1, and for much of run 2, its host withheld up to 5 of its 8 cores. It was replaced before run 3.
+The first 45 s of run 1 were undisturbed. In run 2, 199 of the 256 sessions were waiting for reads, so its first rate is probably the disk's all the same.
+
+In every run each acknowledged key was there with its amount, all five nodes balanced and counted exactly the acknowledged payments,
+and their pages were the same, both under load and at rest. Each run had one election, and no node logged an error.
+
+At the fixed rate, before the backup, except that run 5 is flat out:
+
+| | 1 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|
+| Cores of n1, the primary | 3.9 | 2.3 | 2.6 | 3.8 | 4.6 |
+| Of its whole machine, with the tunnel | 5.5 | 3.7 | 4.4 | 5.4 | 6.6 |
+| Cores of n2, n3, n4, n5 | 0.6, 1.8, 0.8, 0.9 | 0.6, 0.6, 0.5, 0.7 | 0.7, 0.6, 1.5, 0.6 | 0.8, 2.2, 1.0, 0.9 | 1.9, 1.7, 1.5, 2.5 |
+| n1 received, sent, MB/s | 14, 60 | 8, 33 | 10, 44 | 20, 88 | 229, 378 |
+| n2 to n5 received | 27, 51, 27, 27 | 15 each | 20, 20, 49, 20 | 40, 69, 40, 40 | 269, 270, 253, 273 |
+| They sent | 0, 40, 27, 27 | 15, 15, 0, 12 | 20, 20, 33, 0 | 0, 53, 40, 40 | 250, 246, 187, 280 |
+| n1's disk: reads, writes a second | 50,700, 4,400 | 59,600, 22,100 | 32,000, 5,400 | 5,400, 6,800 | 2,700, 4,600 |
+| Its transfers and KB for a payment | 2.0, 28 | 5.2, 44 | 1.9, 28 | 0.31, 6 | 0.25, 12 |
+
+The busiest standby is the one that archives.
+
+### What they show
+
+- **The primary's reads are the limit.** Both releases stopped at 50,000 to 60,000 reads a second, and reads were what sessions waited for most. The same links and cores
+  carried 70,000 payments a second once the larger cache was warm. Peak would take about 80,000 transfers and 1.1 GB a second. The target of 1.6 transfers and 24 KB
+  was missed too: flat out, runs 1 and 3 took 1.8 and 1.9, and 24 and 26. The cache here is a small one, so the rig's larger one may do better.
+- **The links cannot carry receipts at peak.** Run 5 had 400,000 accounts, and receipts from the clients. Flat out, the primary reported full links at about 200 MB/s of log,
+  and sessions waited most for standbys.
+- **Conduits work between machines.** At 20,000 to 27,000 a second, the primary had 26 or 27 connections from peers against 40 in 0.6.0, and a relaying standby 9 against 16.
+  With receipts the standbys had up to 28, and the routes changed in both directions. Standbys stayed within 0.3 s without receipts, and 1.1 s with them, while the client's machine was sound and no node was away.
+  The connections were counted, and not told apart.
+- **Standbys fill the gap.** In runs 1, 3 and 4 two of them sent 140 to 200 MB/s each, and the primary no more than usual.
+- **A gap can cost more than it saves.** After 10 s away the node skipped 323 to 761 MiB of log, and copied nearly the whole database. 0.6.0, which had missed fewer payments,
+  replayed them, and served and was whole in 0.8 s. So at this size 0.7.0 served no sooner, and was whole six seconds later. The rates differ, and replay alone was not timed in 0.7.0.
+- **A silent primary cost the clients their own timeout.** In run 5 the new primary was ready after 1.2 s, but the clients waited out the generator's 10 s.
+  They used the `conninfo` of `status`, which lacks the keepalive options of [the manual](../docs/clients.md). Those were not tried. The same timeout probably explains the pause in run 2.
