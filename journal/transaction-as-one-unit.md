@@ -29,7 +29,6 @@ Those figures are per cent of the workers' processor time, with 95% intervals. I
 |---|---|
 | A session's state is prefetched when its request comes | Singly **−3.3 ±2.1**; `cards` −3.8 ±4.1 |
 | A write that starts at once keeps the locks and the snapshot of its Bind | `guarded` **−3.0 ±2.4**; singly −0.7 ±2.1; `cards` −2.9 ±4.4 |
-| A foreign key to a row just inserted reads no page | `guarded` −1.9 ±2.8. Not proved |
 | A session counts its uses of the catalog apart | 5.6% of `guarded`'s samples were that count, or the version beside it. None of those functions is now among the first thirty |
 | Compiled routines are at hand for each thread | Likewise, for 0.8% |
 | Arenas and values allocate and append less | `guarded`: 30,000 instructions in `malloc`, `free` and appends became 21,000 |
@@ -66,6 +65,7 @@ Switches of one build on a quiet machine, three runs of a second each. Its host 
 | No echo line either | Half the rate or less |
 | **Workers kept 90% awake, and as few as two** | From 10 to 30% less processor time for every load, and 5 to 30% less rate. It is the largest effect found, and a trade-off |
 | Inner nodes are passed without a pin or a latch: the commit of that name, which is reverted | `guarded` −1.2 ±2.3%; singly −0.5 ±2.0; `cards` +0.5 ±4.6. Pins fell from 2.5% of `guarded`'s samples to 0.8%, and the peeking took 1.6%. No gain was proved, and TSan cannot check such reads. The runs beside 0.6.0 above had it |
+| A foreign key to a row just inserted reads no page: the commit "Check a child against a parent that was just inserted without reading it", which is reverted | `guarded` −1.9 ±2.8%, so no gain was proved. It also halved the lookups that `StubsOfLeaves` counts, from about 60 to its bound of 30, and ten seeds of 24 then failed. The runs beside 0.6.0 above had it |
 | `-O3 -fno-plt` | 1 to 3% fewer instructions, and a tenth more code |
 
 ## Wrong guesses

@@ -204,7 +204,6 @@ Result<std::size_t> Transaction::write_batch(const Snapshot& snapshot, TreeId tr
                                              std::span<const BatchWrite> writes) {
   if (snapshot.view().may_be_overtaken) return 0;
   const Savepoint start = state_->savepoint();
-  state_->insertions.forget(tree);
   auto done = BatchWriter(*state_, snapshot.view(), tree, writes).run();
   if (!done && state_->reader.own.writes != start.writes) state_->spoil_since(start);
   return done;

@@ -60,11 +60,6 @@ Result<bool> Transaction::get(const Snapshot& snapshot, TreeId tree, ByteView ke
   return is_found;
 }
 
-bool Transaction::has_just_inserted(const Snapshot& snapshot, TreeId tree, ByteView key) const {
-  return !state_->records(snapshot.view(), tree) &&
-         state_->insertions.has(tree, key, snapshot.view().own_writes);
-}
-
 Result<bool> Transaction::was_moved_since(const Snapshot& snapshot, TreeId tree, const Row& seen) {
   Row newest;
   if (!TRY(state_->copy_newest(snapshot.view(), tree, seen.key, seen.leaf, newest))) return false;

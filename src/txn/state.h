@@ -4,7 +4,6 @@
 #include "txn/draft.h"
 #include "txn/leaf_hints.h"
 #include "txn/notes.h"
-#include "txn/own_insertions.h"
 #include "txn/parts.h"
 #include "txn/reader.h"
 #include "txn/transaction.h"
@@ -79,7 +78,6 @@ class TransactionState {
   std::vector<Lsn> held_positions;
 
   LaneWriter lane;
-  OwnInsertions insertions;
   SharedRows::Held shared_rows;
   PagePin meta_page;     // Pinned once the catalog has been written, so that the commit cannot fail.
   PagePin receipt_page;  // Likewise, by Transaction::commit_with_receipt().

@@ -172,7 +172,6 @@ Savepoint TransactionState::savepoint() const {
 Result<> TransactionState::undo_since(const Savepoint& since) {
   notes.truncate(since.note_bytes);
   if (reader.own.writes == since.writes) return {};
-  insertions.clear();
   spoil_since(since);
   TRY(PartialUndo(*this, *TRY(primary()), since.writes)
           .run(since.next_version.page != 0 ? since.next_version : lane.status()));
@@ -233,7 +232,6 @@ void TransactionState::end(Lsn commit_or_aborted) {
   if (first_view) let_go(first_view->oldest());
   first_view.reset();
   reader.own = {};
-  insertions.clear();
   writes_for_id = 0;
   meta_page = {};
   receipt_page = {};

@@ -293,9 +293,6 @@ class Transaction {
   // False when absent. `key` may be the row's own.
   [[nodiscard]] Result<bool> get(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row,
                                  Fetch fetch = Fetch::kValues, Columns used = kAllColumns);
-  // True only if get() would find a row that this transaction has inserted, and so holds. It reads no page,
-  // and knows only of the last few.
-  [[nodiscard]] bool has_just_inserted(const Snapshot& snapshot, TreeId tree, ByteView key) const;
   // Starts loading its own state into the processor's cache.
   void warm() const;
   // For a reader that uses the row's header: under kSerializable any later version makes its read untrue.

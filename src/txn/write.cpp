@@ -57,7 +57,6 @@ class RowWriter {
     TRY(state_.prepare_write(
         tree_.id(), version.operation == Operation::kErase || (version.flags & RowHeader::kLockOnly) != 0));
     primary_ = state_.database.primary.load();
-    if (version.operation && version.operation != Operation::kInsert) state_.insertions.forget(tree_.id());
     auto result = [&]() -> Result<T> {
       TRY(store_if_large(version));
       const T outcome = TRY(body());
@@ -441,7 +440,6 @@ Result<Insertion> insert_row(TransactionState& state, const Snapshot& snapshot, 
   RowWriter writer(state, snapshot, tree);
   const Insertion insertion = TRY(
       writer.run(version, Insertion::kDone, [&] { return writer.insert(key, version, existing, holder); }));
-  if (insertion == Insertion::kDone) state.insertions.note(tree, key, state.reader.own.writes);
   if (insertion == Insertion::kTaken && state.records(snapshot.view(), tree))
     state.note_key_met(snapshot.view(), tree, key);
   return insertion;

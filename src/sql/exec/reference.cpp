@@ -216,10 +216,6 @@ bool Reference::find_parent(const txn::Snapshot& snapshot) {
 }
 
 bool Reference::lock_parent(const txn::Snapshot& snapshot) {
-  // Its leaf is often the one that all sessions append to.
-  if (parent_index_.primary && !parent_.is_partitioned() &&
-      transaction_.has_just_inserted(snapshot, parent_.tree, wanted_))
-    return true;
   if (!find_parent(snapshot)) return false;
   // The row may have changed since, or be older than an index that this transaction has built.
   for (bool doubtful = !parent_index_.primary;; doubtful = true) {
