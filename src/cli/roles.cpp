@@ -126,7 +126,9 @@ Result<> recover_etcd(const Flags& flags) {
     arguments["marks_of_emptied"][name] = mark.at("epoch");
   }
   const Json result = TRY(link.call_with_progress(node->member, "record.recover", arguments));
-  TRY(remember_members(flags.shard, link));
+  // The record is written, and a second try would be refused. A member of etcd that hangs can fail this read.
+  if (const Result<> remembered = remember_members(flags.shard, link); !remembered)
+    note(fmt::format("Check that admin_seeds still names the members: {}", remembered.error().message));
   if (flags.json) {
     print_json(result);
   } else {
